@@ -4,7 +4,9 @@
 - **Symptom:** after a stall of 3 s and a crash, its disk ended before the witness log.
 - **Cause:** `common_durable_lsn_` advanced although durable epochs no longer waited for that disk.
 - **Fix:** it advances only for epochs that the disks of all replicas counted for, and live replicas keep the log from there.
-- **Twins:** MEMB25. A node whose disk lags by more than `catch_up_log_bytes` on a worker, and that then loses its memory,
-  counts as lost.
-- **Cost:** up to `catch_up_log_bytes` of memory on each worker while a disk is excluded.
-- **Test:** `WitnessLogScenarioTest.BackfillExtendsTheExcludedDiskOfACrashedNode`.
+  Once that log exceeds `retained_log_bytes`, or a quarter of its share of `catch_up_log_bytes`, the group gets witnesses although all
+  its nodes are live. They stay until every disk counts and is complete, because a disk that has skipped records counts earlier.
+- **Twins:** MEMB25.
+- **Cost:** a group with an excluded disk sends its log to witnesses, as if that node were absent.
+- **Tests:** `WitnessLogScenarioTest.BackfillExtendsTheExcludedDiskOfACrashedNode`, `WitnessesKeepTheLogOfAnExcludedDiskBeyondTheMemoryOfItsPeers`
+  and `WitnessesOfAnExcludedDiskAreReleasedWhenItIsComplete`.

@@ -3,10 +3,14 @@
 - **Found by:** the tester of the core fixes (a model).
 - **Symptom:** a replica that was absent during a power loss could not take over afterwards.
 - **Cause:** the witnesses had their newest records only in memory, and the recovered primary had an empty log buffer.
-- **Fix:** the primary keeps the end of the log that it replays, and the witnesses backfill from it. A replica that starts a
-  checkpoint tells the witnesses to write their records, so that the replay reaches their files.
-- **Twins:** **Still open:** the checkpoint does not wait for that write, so a witness disk that stalls through a whole
-  checkpoint before the power loss leaves a gap. So does the loss of the primary before the backfill after the recovery has
-  ended.
-- **Cost:** up to 12 MiB of memory for each partition after a recovery with an absent replica.
-- **Test:** `WitnessLogScenarioTest.NodeThatIsAbsentDuringAPowerLossTakesOverAfterIt`.
+- **Fix:** a record that the witnesses have not synced stays in the replicas' memory, and in the part of their log that a restore
+  replays. The witnesses report their synced LSN to every live replica in each epoch. A checkpoint waits for it, and every restore
+  beside an absent replica keeps the end of its replay for the backfill.
+- **Twins:** MEMB70 to MEMB73. A clean exit synced its tail before the earlier pieces, and now waits for them.
+- **Limit:** after a power loss, the records that the witnesses had not synced are only on the primary's disk until the backfill
+  ends. That is the state which P2 describes: the group has one complete disk. Closing it would make the durable epoch of the whole
+  cluster wait for the disk of each witness, so one stalled disk of the arbitrator would stop all writes.
+- **Cost:** up to 40 MiB of memory for each partition after such a restore. Two small messages in each epoch for each partition, replica and
+  witness. With witnesses, a short checkpoint takes about three epochs longer.
+- **Tests:** `WitnessLogScenarioTest.NodeThatIsAbsentDuringAPowerLossTakesOverAfterIt` and `CheckpointWaitsForTheStalledDisksOfTheWitnesses`.
+- **Failed attempt:** one unconfirmed notice at the start of each checkpoint. It missed stalled disks, new witnesses, copies and restarts.

@@ -4,8 +4,9 @@
 - **Symptom:** 58 MiB of log shrank to the 16 MiB of `min_witness_log_bytes`, with 161 MiB of data on each node.
 - **Cause:** the arbitrator has no rows, so its limit is the minimum. Its backfill ended there, and released the former
   witnesses.
-- **Fix:** a released witness whose limit exceeds the minimum keeps its files until the group is whole.
-- **Twins:** a node that is restoring underestimates its limit, so the files record it. The log that only the arbitrator holds
-  is still limited to the minimum.
-- **Cost:** such a witness keeps its disk space until the replica returns.
-- **Test:** `WitnessLogScenarioTest.WitnessKeepsItsFilesIfItsSuccessorHasALowerLimit`.
+- **Fix:** the replicas announce the size of their data, and each backfill carries the limit of its source. A witness uses the
+  highest limit that it has learned, and its files record it.
+- **Twins:** the arbitrator kept only the minimum also as the first witness, and a node that is restoring underestimates its size.
+- **Cost:** during the absence of a rack, the arbitrator can need as much disk space as all groups have data.
+- **Test:** `test_witness_log_has_the_size_of_the_data`.
+- **Failed attempt:** released witnesses kept their files. That did not help where the arbitrator was the only holder.

@@ -2,7 +2,9 @@
 
 - **Found by:** the simulator: seed 700004856, one of 10,000 from 700000000 on 1dec5ff.
 - **Symptom:** the cluster serves, but node 1 never becomes live.
-- **Cause:** not examined. Node 1 was suspended when all processes crashed, and the recovery left it out. Such a node now restores its disk
-  and fetches from the witnesses (MEMB8), so this may be a regression. It has not been tried on real processes.
-- **Status:** open; no fix has been attempted.
-- **Test:** `tests/known_issues/test_simulated_takeover.py`. Any change of the product makes the seed a different run.
+- **Cause:** a backfill paused while its archive had unsynced pieces above a window, and counted the newly appended ones too. Under
+  steady writes it never continued. The witness kept answering that it might get the records, so the node never accepted a copy.
+- **Fix:** only backfilled pieces count.
+- **Twins:** the search for older records uses the same condition.
+- **Cost:** none.
+- **Test:** `WitnessLogScenarioTest.BackfillEndsAlthoughNewRecordsAlwaysWaitForTheDisk`.

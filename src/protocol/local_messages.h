@@ -88,6 +88,10 @@ struct WorkerReport {
   // These two hold in any term.
   bool is_reading_witness_files = false;  // Those of earlier processes.
   bool has_bad_witness_disk = false;      // A write has failed, or has taken disk_timeout.
+  // In any term: an excluded disk of the group lacks more log than the live replicas always keep.
+  bool needs_witnesses = false;
+  // The groups of which this witness lacks records that the disk of a replica may need.
+  std::vector<GroupId> incomplete_groups;
 
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
 };

@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from harness.cluster import ARBITRATOR
+from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 ABSENT_NODE, PEER = 1, 2
@@ -57,13 +58,41 @@ def test_node_is_copied_after_the_witness_log_has_reached_its_limit(start_cluste
         trial.restart_nodes(PEER)
 
 
-def test_paused_node_takes_over_after_its_peer_and_the_arbitrator_crash_together(start_cluster):
-    cluster = start_cluster(node_count=2)
+@pytest.mark.parametrize("is_arbitrator_first_witness", [False, True])
+def test_witness_log_has_the_size_of_the_data(start_cluster, is_arbitrator_first_witness):
+    cluster = start_cluster(
+        settings=SMALL_MEMORY_LOG | {"replication.min_witness_log_bytes": "64KiB"})
+    with open_gateway(cluster, 1) as server:
+        server.run_psql("CREATE TABLE item (id int PRIMARY KEY, data text)")
+        server.run_psql(*("INSERT INTO item VALUES " + ", ".join(
+            f"({key}, '{'d' * 1000}')" for key in range(first, first + 50))
+            for first in range(0, 1500, 50)))
+        cluster.wait_until_healthy()
+        cluster.wait_for_durable_epochs(3)
+        cluster.kill_nodes(ABSENT_NODE, *([3] if is_arbitrator_first_witness else []))
+        server.run_psql(*(f"UPDATE item SET data = '{str(digit) * 1000}' WHERE id < 40"
+                          for digit in range(10)))
+    if not is_arbitrator_first_witness:
+        cluster.kill_nodes(3)
+        wait_until(lambda: "released the former witnesses of group 0"
+                   in cluster.get_log_path(4).read_text(), "the backfill")
+    cluster.wait_for_durable_epochs(5)
+    cluster.kill_nodes(PEER)
+    cluster.start_nodes(ABSENT_NODE)
+    cluster.wait_for_status(lambda status: status["nodes"][0]["complete_memory"], "the takeover")
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_paused_node_takes_over_after_its_peer_and_the_arbitrator_crash_together(start_cluster,
+                                                                                 worker_count):
+    cluster = start_cluster(node_count=2, spare_worker_count=1)
     cluster.wait_for_durable_epochs()
     cluster.send_signal(signal.SIGSTOP, ABSENT_NODE)
     cluster.wait_until_suspended(ABSENT_NODE)
     cluster.pause_and_kill_nodes(ARBITRATOR, PEER)
     cluster.send_signal(signal.SIGCONT, ABSENT_NODE)
+    cluster.worker_counts[ARBITRATOR] = worker_count
+    cluster.write_config()
     cluster.start_nodes(ARBITRATOR, PEER)
     cluster.wait_until_live()
     assert cluster.get_status()["generation"] == 1

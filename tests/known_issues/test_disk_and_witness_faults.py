@@ -1,4 +1,4 @@
-"""The cluster serves every acknowledged commit after faults of disks and witnesses."""
+"""The cluster serves every acknowledged commit after faults of disks."""
 
 import contextlib
 import fcntl
@@ -34,12 +34,6 @@ def start_loaded_cluster(start_cluster):
     return start
 
 
-def write_log(cluster, megabyte_count):
-    with open_gateway(cluster, 1) as server:
-        server.run_psql(*(f"UPDATE item SET data = '{str(index % 10) * 10_000}' WHERE id < 100"
-                          for index in range(megabyte_count)))
-
-
 def check_service(cluster):
     """Assert that all groups serve, and that epochs become durable, within 5 s."""
     def is_serving():
@@ -54,18 +48,6 @@ def check_service(cluster):
     assert is_serving(), cluster.run_command("status", check=False).stdout
 
 
-def check_takeover(cluster):
-    """Assert that the absent node 1 replaces its peer, node 2."""
-    cluster.kill_nodes(2)
-    cluster.start_nodes(1)
-    check_service(cluster)
-
-
-def pause_nodes(cluster, *node_ids):
-    cluster.send_signal(signal.SIGSTOP, *node_ids)
-    time.sleep(0.05)  # Threads in pause_threads then stay stopped after the detach.
-
-
 @contextlib.contextmanager
 def stall_file_opens(paths):
     """Hold a write lease on each file, so that open(2) blocks in other processes."""
@@ -77,49 +59,6 @@ def stall_file_opens(paths):
                 with contextlib.suppress(BlockingIOError):  # Another process has opened the file.
                     fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         yield
-
-
-@pytest.mark.xfail(reason="MEMB23: the excluded disk lags by more than catch_up_log_bytes",
-                   raises=AssertionError)
-def test_takeover_after_crash_with_excluded_disk(start_loaded_cluster):
-    cluster = start_loaded_cluster({"replication.catch_up_log_bytes": "4MiB"})
-    with pause_threads(cluster.get_pid(1), r"disk-\d+"):
-        time.sleep(3)  # Exceeds disk_timeout.
-        write_log(cluster, 80)
-        cluster.wait_for_durable_epochs(3)
-        pause_nodes(cluster, 1)
-    cluster.kill_nodes(1)
-    time.sleep(2)  # The witnesses backfill.
-    check_takeover(cluster)
-
-
-@pytest.mark.xfail(reason="MEMB41: the arbitrator keeps only min_witness_log_bytes of log",
-                   raises=AssertionError)
-def test_takeover_with_arbitrator_log_below_data_size(start_loaded_cluster):
-    cluster = start_loaded_cluster({"replication.min_witness_log_bytes": "4MiB"}, row_count=6000)
-    cluster.kill_nodes(1, 3)
-    cluster.wait_for_durable_epochs(5)
-    write_log(cluster, 30)
-    cluster.wait_for_durable_epochs(5)
-    check_takeover(cluster)
-
-
-@pytest.mark.xfail(reason="MEMB40: a checkpoint does not wait for the disks of the witnesses",
-                   raises=AssertionError)
-def test_takeover_after_recovery_with_unwritten_witness_logs(start_loaded_cluster):
-    cluster = start_loaded_cluster({"durability.checkpoint_interval": "300ms"})
-    cluster.kill_nodes(1)
-    cluster.wait_for_durable_epochs(5)
-    with (pause_threads(cluster.get_pid(3), "witness-store"),
-          pause_threads(cluster.get_pid(4), "witness-store")):
-        write_log(cluster, 2)
-        time.sleep(3)  # Node 2 completes a checkpoint.
-        pause_nodes(cluster, ARBITRATOR, 2, 3, 4)
-    cluster.kill_nodes(ARBITRATOR, 2, 3, 4)
-    cluster.start_nodes(ARBITRATOR, 2, 3, 4)
-    cluster.wait_until_live()
-    time.sleep(2)  # The witnesses backfill.
-    check_takeover(cluster)
 
 
 @pytest.mark.xfail(reason="DISK12: the view needs the disk of every remaining voter",

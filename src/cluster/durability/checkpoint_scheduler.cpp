@@ -115,11 +115,19 @@ void CheckpointScheduler::require_progress(RunningCheckpoint& running,
       lacks_base ? 1
                  : static_cast<double>(log_bytes * directory.get_partitions().size()) /
                        static_cast<double>(std::max<std::uint64_t>(round_log_bytes, 1));
-  if (fraction >= running.required_fraction + kProgressStep ||
+  // Witnesses stop acknowledging before they have this much unsynced log.
+  const ReplicationSettings& replication = context_.config.replication;
+  const bool is_urgent =
+      log_bytes > context_.get_worker_count() *
+                      std::max(replication.catch_up_log_bytes, replication.uncommitted_log_bytes) ||
+      std::ranges::any_of(directory.get_partitions(),
+                          [](const auto& entry) { return entry.second.lacks_base(); });
+  if (is_urgent != running.is_urgent || fraction >= running.required_fraction + kProgressStep ||
       is_log_delayed != running.is_log_delayed) {
     running.is_log_delayed = is_log_delayed;
+    running.is_urgent = is_urgent;
     running.required_fraction = fraction;
-    workers_.send(RequireProgress{running.partition, fraction, is_log_delayed});
+    workers_.send(RequireProgress{running.partition, fraction, is_log_delayed, is_urgent});
   }
 }
 

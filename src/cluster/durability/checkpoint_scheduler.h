@@ -40,6 +40,7 @@ class CheckpointScheduler {
     Origin origin;
     double required_fraction = 0;
     bool is_log_delayed = false;
+    bool is_urgent = false;
   };
 
   void start_due_checkpoint(const DataDirectory& directory, TimePoint now);

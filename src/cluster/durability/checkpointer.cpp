@@ -30,6 +30,7 @@ void Checkpointer::create_file(const CheckpointHeader& header, Phase phase) {
   TESSDB_CHECK(!is_active());
   header_ = header;
   phase_ = phase;
+  is_urgent_ = phase == Phase::kCopying;
   active_count_.add();
   channel_.send_to_checkpoint_lane(CreateCheckpoint{header.partition, header.id});
 }
@@ -63,6 +64,7 @@ void Checkpointer::handle_message(const Message& message) {
   dispatch_message<CheckpointWritten>(message,
                                       [&](const auto& written) { handle_written(written); });
   dispatch_message<RequireProgress>(message, [&](const RequireProgress& progress) {
+    is_urgent_ |= progress.is_urgent;
     is_log_delayed_ = progress.is_log_delayed;
     required_bytes_ = static_cast<std::uint64_t>(
         progress.fraction * static_cast<double>(state_.estimate_snapshot_bytes()));
@@ -74,7 +76,8 @@ TimePoint Checkpointer::poll(Lsn applied_lsn, Lsn commit_lsn, TimePoint now) {
   if (can_scan() && now >= next_piece_time_) {
     scan_piece(applied_lsn, now);
   }
-  if (phase_ == Phase::kAwaitingCommit && commit_lsn >= header_.end_lsn) {
+  if (phase_ == Phase::kAwaitingCommit && commit_lsn >= header_.end_lsn &&
+      (is_urgent_ || header_.start.lsn <= start_limit_)) {
     phase_ = Phase::kAwaitingDisk;
     channel_.send_to_checkpoint_lane(FinishCheckpoint{header_});
   }

@@ -22,6 +22,9 @@ class Checkpointer {
   // Cancels the checkpoint if its pieces may show uncommitted records.
   void handle_revocation();
 
+  // See ReplicaStore::set_checkpoint_limit.
+  void set_start_limit(Lsn lsn) { start_limit_ = lsn; }
+
   [[nodiscard]] bool is_active() const { return phase_ != Phase::kIdle; }
 
   void handle_message(const Message& message);
@@ -48,6 +51,8 @@ class Checkpointer {
   std::uint64_t scanned_bytes_ = 0;
   std::uint64_t required_bytes_ = 0;
   bool is_log_delayed_ = false;
+  bool is_urgent_ = false;  // It ignores `start_limit_`.
+  Lsn start_limit_ = std::numeric_limits<Lsn>::max();
   TimePoint next_piece_time_;
   Metric& active_count_;
   Metric& completed_count_;

@@ -128,6 +128,7 @@ struct RequireProgress {
   PartitionId partition;
   double fraction = 0;
   bool is_log_delayed = false;  // Progress beyond `fraction` is then slower.
+  bool is_urgent = false;       // The checkpoint must not wait for the disks of the witnesses.
 };
 
 // Worker to log lane.

@@ -61,7 +61,7 @@ void PartitionStore::continue_image(ImageId image, LogPosition position) {
   applied_ = position;
   committed_ = position;
   synced_lsn_ = position.lsn;
-  checkpoint_lsn_ = 0;
+  checkpoint_lsn_ = position.lsn;
 }
 
 void PartitionStore::append_committed(const std::shared_ptr<Buffer>& storage, ByteView records,

@@ -15,8 +15,12 @@ class PartitionStore final : public ReplicaStore {
 
   void start_restore(const View& view, RestoreTarget target) override;
   std::optional<Result<LogPosition>> poll_restore() override;
+  void set_kept_record_bytes(std::size_t byte_count) override {
+    restorer_.set_kept_record_bytes(byte_count);
+  }
   std::optional<LogBuffer> take_restored_records() override { return restorer_.take_records(); }
   [[nodiscard]] Lsn get_checkpoint_lsn() const override { return checkpoint_lsn_; }
+  void set_checkpoint_limit(Lsn lsn) override { checkpointer_.set_start_limit(lsn); }
   void resume_restore() override { restorer_.resume(); }
   [[nodiscard]] bool can_continue_log() const override {
     return restorer_.get_continued_image().has_value();

@@ -1,7 +1,6 @@
 #include "cluster/durability/restorer.h"
 
 #include "cluster/durability/damage_report.h"
-#include "cluster/replication/witness_store_messages.h"
 
 namespace tessdb {
 namespace {
@@ -13,8 +12,6 @@ constexpr std::uint32_t kMaxIoErrorCount = 10;
 void Restorer::start(RestoreTarget target, const View& view) {
   cancel();
   io_error_count_ = 0;
-  keeps_records_ = target == RestoreTarget::kRestartEpoch &&
-                   !view.get_group(channel_.get_partition()).witnesses.empty();
   is_deferred_ = target == RestoreTarget::kDeferredRestartEpoch;
   request_ = {channel_.get_partition(), request_.restore_id, target, view.restart_epochs};
   if (const Seal* seal = view.get_group(request_.partition).find_complete_seal()) {
@@ -75,7 +72,7 @@ void Restorer::handle_plan(const RestorePlanned& planned) {
   }
   const RestorePlan& plan = planned.plan;
   image_ = plan.image;
-  if (keeps_records_) {
+  if (kept_record_bytes_ > 0) {
     last_records_.emplace().reset(plan.checkpoint ? plan.checkpoint->start : LogPosition{});
   }
   checkpoint_ = plan.checkpoint ? std::optional(plan.checkpoint->id) : std::nullopt;
@@ -122,10 +119,7 @@ Status Restorer::replay_records(ByteView records) {
     }
   }
   if (last_records_) {
-    const ReplicationSettings& settings = channel_.get_context().config.replication;
-    last_records_->trim(
-        settings.retained_log_bytes + 2 * kMaxWritingPieceCount * settings.copy_piece_bytes,
-        last_records_->get_tail().lsn);
+    last_records_->trim(kept_record_bytes_, last_records_->get_tail().lsn);
   }
   return {};
 }

@@ -20,6 +20,7 @@ class Restorer {
 
   // Precondition: the state is empty.
   void start(RestoreTarget target, const View& view);
+  void set_kept_record_bytes(std::size_t byte_count) { kept_record_bytes_ = byte_count; }
   // Lets a restore of kDeferredRestartEpoch read.
   void resume();
   void cancel();
@@ -50,7 +51,7 @@ class Restorer {
   std::optional<RestorePlanned> deferred_read_;
   std::optional<ImageId> image_;
   std::optional<CheckpointId> checkpoint_;
-  bool keeps_records_ = false;
+  std::size_t kept_record_bytes_ = 0;
   std::optional<LogBuffer> last_records_;
   std::uint64_t consumed_bytes_ = 0;
   std::uint32_t io_error_count_ = 0;

@@ -38,6 +38,9 @@ void WitnessStore::handle_message(const Message& message, TimePoint now) {
   });
   dispatch_message<ReadWitnessPiece>(
       message, [&](const ReadWitnessPiece& request) { read_piece(request, message.sender); });
+  dispatch_message<RaiseWitnessLogLimit>(message, [&](const RaiseWitnessLogLimit& request) {
+    max_group_bytes_ = std::max(max_group_bytes_, request.max_group_bytes);
+  });
   dispatch_message<DiscardWitnessPieces>(message, [&](const DiscardWitnessPieces& request) {
     for (const WitnessPieceId id : request.ids) {
       discard_piece({request.partition, id});

@@ -30,7 +30,10 @@ class WitnessPlanner {
   void plan_witnesses() {
     if ((group_.live.size() == next_.topology.list_members(group_id_).size() ||
          group_.is_vacant()) &&
-        !group_.is_promoting) {
+        !group_.is_promoting && !has_lagging_disk()) {
+      if (!group_.witnesses.empty() && !draft_.has_cause()) {
+        draft_.add_cause(fmt::format("released the witnesses of group {}", group_id_));
+      }
       return release_witnesses();
     }
     if (std::vector<Member> witnesses = choose_witnesses();
@@ -59,6 +62,20 @@ class WitnessPlanner {
 
  private:
   using Members = std::vector<Member>;
+
+  // Returns true if the disk of a live node may need the witnesses' log after a crash. A disk that
+  // counts again has skipped records until it is complete.
+  [[nodiscard]] bool has_lagging_disk() const {
+    const bool had_lagging_disk =
+        !previous_.witnesses.empty() &&
+        previous_.live.size() == facts_.get_view().topology.list_members(group_id_).size();
+    return std::ranges::any_of(group_.live, [&](Member member) {
+      const NodeReport* report = facts_.find_report(member);
+      return report == nullptr ? had_lagging_disk
+                               : report->replication.needs_witnesses ||
+                                     (had_lagging_disk && !report->has_complete_disk);
+    });
+  }
 
   [[nodiscard]] bool has_lost_log(Member holder) const {
     // Its successor may have the log, which is known only in the view that admits that process.

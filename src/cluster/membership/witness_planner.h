@@ -13,9 +13,9 @@ bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id);
 // Returns true if `group_id` has witnesses, or a connected process can become one.
 bool can_have_witnesses(const ViewDraft& draft, GroupId group_id);
 
-// Gives witnesses to each group with an absent replica, replaces those that are faulty or no longer
-// live, releases those that are unnecessary, and sets the absent voters. Call it after all changes
-// of the live nodes.
+// Gives witnesses to each group with an absent replica or a lagging disk, replaces those that are
+// faulty or no longer live, releases those that are unnecessary, and sets the absent voters. Call
+// it after all changes of the live nodes.
 //
 // The witnesses are a whole group if possible, and otherwise the arbitrator. If it resigns, or
 // fails while no absent replica needs its log, they are the live nodes of a group, provided that

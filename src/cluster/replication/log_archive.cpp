@@ -19,7 +19,8 @@ WriteWitnessPiece make_write_request(const ReplicationContext& context, Partitio
                      base,
                      last,
                      {},
-                     context.get_witness_log_limit()},
+                     context.get_witness_log_limit(),
+                     context.common_durable_lsns.at(partition)},
           .records = {records}};
 }
 
@@ -50,6 +51,7 @@ void LogArchive::prepend_piece(LogPiece piece) {
   TESSDB_CHECK(piece.base < get_base());
   pieces_.push_front(register_piece(std::move(piece), get_base()));
   pieces_.front().is_backfilled = true;
+  backfilled_memory_bytes_ += pieces_.front().size;
 }
 
 void LogArchive::prepend_stored_piece(const StoredWitnessPiece& stored) {
@@ -146,6 +148,7 @@ void LogArchive::handle_written(const WitnessPieceWritten& written, TimePoint no
   }
   if (written.is_ok) {
     memory_bytes_ -= piece->size;
+    backfilled_memory_bytes_ -= piece->is_backfilled ? piece->size : 0;
     unsynced_lsns_.erase(entry.mapped());
     std::string().swap(piece->contents.records);
     return;
@@ -215,6 +218,7 @@ void LogArchive::remove_oldest_pieces(std::size_t count) {
     const Piece& piece = pieces_.front();
     total_bytes_ -= piece.size;
     memory_bytes_ -= piece.contents.records.size();
+    backfilled_memory_bytes_ -= piece.is_backfilled ? piece.contents.records.size() : 0;
     unsynced_lsns_.erase(piece.contents.base.lsn + 1);
     discard.ids.push_back(piece.id);
     pieces_.pop_front();

@@ -57,6 +57,9 @@ class LogArchive {
   [[nodiscard]] bool contains(Lsn lsn) const { return lsn > get_base().lsn && lsn <= end_.lsn; }
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
   [[nodiscard]] std::uint64_t get_memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] std::uint64_t get_backfilled_memory_bytes() const {
+    return backfilled_memory_bytes_;
+  }
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
   // Returns the LSN before the first piece that is only in memory, or else that of the end.
   [[nodiscard]] Lsn get_synced_lsn() const {
@@ -103,6 +106,7 @@ class LogArchive {
   LogPosition end_;
   std::uint64_t total_bytes_ = 0;
   std::uint64_t memory_bytes_ = 0;
+  std::uint64_t backfilled_memory_bytes_ = 0;
   bool has_dropped_piece_ = false;
 
   // The first LSN of each piece that is in memory: of all, and of those before and after their

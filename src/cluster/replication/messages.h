@@ -133,14 +133,28 @@ struct BackfillResponse {
   bool has_oldest_record = false;
   LogPiece piece;
   bool is_last = false;  // Every replica has synced the records before `piece`.
+  // See ReplicaProgress.
+  Lsn common_durable_lsn = 0;
+  std::uint64_t max_group_bytes = 0;
 };
 
-// Live replica to witness. After a power loss, the replica can supply only the records after its
-// last checkpoint, so the witness writes the earlier ones to disk.
-struct CheckpointNotice {
+// Live replica to witness, in each epoch. Answered with WitnessProgress.
+struct ReplicaProgress {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 16);
   PartitionId partition;
-  Lsn start_lsn = 0;
+  Term term;
+  // The replica cannot supply the records up to this LSN, now or after a restart, so the witness
+  // writes them to disk.
+  Lsn checkpoint_lsn = 0;
+  Lsn common_durable_lsn = 0;         // The disks of all replicas have the records up to it.
+  std::uint64_t max_group_bytes = 0;  // The size limit that the replica's data gives the log.
+};
+
+struct WitnessProgress {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 17);
+  PartitionId partition;
+  Term term;
+  Lsn synced_lsn = 0;  // 0 while it may need older records from the primary.
 };
 
 // Has no effect. Sending it reveals a connection that the receiver has closed.

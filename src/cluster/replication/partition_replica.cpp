@@ -8,6 +8,9 @@ namespace tessdb {
 
 void PartitionReplica::install_view(TimePoint now) {
   const bool is_new_term = std::exchange(term_, get_group().term) != get_group().term;
+  if (is_new_term) {
+    witness_synced_lsns_.clear();
+  }
   if (std::exchange(generation_, context_.view.get_generation()) !=
       context_.view.get_generation()) {
     // Memory of an earlier generation is never reused. A node that is listed in the first view that
@@ -16,12 +19,13 @@ void PartitionReplica::install_view(TimePoint now) {
     fetched_state_ = LogState::kCurrent;
     replaced_log_.reset();
     common_durable_lsn_ = 0;
+    has_excluded_disk_ = false;
     all_counted_since_.reset();
     const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
     is_restore_deferred_ = is_backup();
-    log_.start_restore(context_.view, is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
-                                      : is_listed          ? RestoreTarget::kRestartEpoch
-                                                           : RestoreTarget::kEndOfLog);
+    start_restore(is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
+                  : is_listed          ? RestoreTarget::kRestartEpoch
+                                       : RestoreTarget::kEndOfLog);
   } else if (is_new_term && !is_restoring()) {
     assign_role(now);
   } else if (is_new_term && follower_ && is_backup() && follower_->can_continue()) {
@@ -35,17 +39,27 @@ void PartitionReplica::record_durable_epoch(Epoch durable) {
   log_.record_durable_epoch(durable);
   if (log_.is_complete() && all_counted_since_ && durable > *all_counted_since_) {
     common_durable_lsn_ = log_.get_durable_lsn();
-    has_stopped_peer_ = false;
+    has_stopped_peer_ = has_excluded_disk_ = false;
   }
-  if (const Lsn lsn = log_.get_checkpoint_lsn();
-      is_live() && std::exchange(announced_checkpoint_lsn_, lsn) != lsn) {
+  if (has_serving_witnesses() && log_.has_tail()) {
+    const ReplicaProgress progress{
+        partition_, term_, std::max(log_.get_checkpoint_lsn(), log_.get_buffer().get_base().lsn),
+        common_durable_lsn_, context_.estimate_data_bytes()};
     for (const Member witness : get_group().witnesses) {
-      context_.send_unless_backlogged(witness.node, CheckpointNotice{partition_, lsn});
+      context_.send_unless_backlogged(witness.node, progress, Urgency::kDeferred);
     }
   }
 }
 
+void PartitionReplica::start_restore(RestoreTarget target) {
+  log_.start_restore(context_.view, target,
+                     has_absent_peer() && target != RestoreTarget::kDeferredRestartEpoch
+                         ? context_.get_max_unsynced_bytes()
+                         : 0);
+}
+
 void PartitionReplica::update_counted_disks() {
+  has_excluded_disk_ |= !get_group().bad_disks.empty();
   if (has_absent_replica() || !get_group().bad_disks.empty()) {
     all_counted_since_.reset();
   } else if (!all_counted_since_) {
@@ -57,6 +71,27 @@ void PartitionReplica::update_counted_disks() {
 bool PartitionReplica::has_absent_replica() const {
   const Topology& topology = context_.view.topology;
   return get_group().live.size() < topology.list_members(topology.get_group(partition_)).size();
+}
+
+bool PartitionReplica::has_absent_peer() const {
+  const GroupView& group = get_group();
+  return !is_incoming() &&
+         (group.is_promoting || group.is_offline() ||
+          std::ranges::any_of(
+              context_.view.topology.list_peers(context_.actor.self.node),
+              [&](NodeId peer) { return find_member(group.live, peer) == nullptr; }));
+}
+
+// After a crash of its node, an excluded disk needs the log since its exclusion.
+bool PartitionReplica::needs_witnesses() const {
+  if (!has_excluded_disk_ || !is_live() || !log_.is_complete()) {
+    return false;
+  }
+  const LogBuffer& buffer = log_.get_buffer();
+  return !get_group().witnesses.empty() ||
+         buffer.count_bytes_after(
+             std::clamp(common_durable_lsn_, buffer.get_base().lsn, buffer.get_tail().lsn)) >
+             std::min(context_.settings.retained_log_bytes, context_.get_catch_up_bytes() / 4);
 }
 
 bool PartitionReplica::is_backup() const {
@@ -161,6 +196,11 @@ void PartitionReplica::clear_role(TimePoint now) {
 }
 
 void PartitionReplica::handle_message(Member sender, const Message& message, TimePoint now) {
+  dispatch_message<WitnessProgress>(message, [&](const WitnessProgress& progress) {
+    if (progress.term == term_) {
+      witness_synced_lsns_[sender] = progress.synced_lsn;
+    }
+  });
   if (primary_) {
     dispatch_message<StreamAck>(
         message, [&](const StreamAck& ack) { primary_->handle_stream_ack(sender, ack, now); });
@@ -218,6 +258,8 @@ void PartitionReplica::answer_backfill_request(Member sender,
     base_lsn = response.piece.base.lsn;
   }
   response.is_last = base_lsn <= common_durable_lsn_;
+  response.common_durable_lsn = common_durable_lsn_;
+  response.max_group_bytes = context_.estimate_data_bytes();
   context_.send(sender.node, response);
 }
 
@@ -324,9 +366,6 @@ void PartitionReplica::handle_link_failure(NodeId node, LinkFailure failure, Tim
   if (primary_) {
     primary_->handle_link_failure(node, now);
   }
-  if (failure == LinkFailure::kClosed) {
-    announced_checkpoint_lsn_ = 0;
-  }
   if (fetcher_ && failure == LinkFailure::kRefused) {
     fetcher_->record_refusal(node);
   }
@@ -364,7 +403,7 @@ TimePoint PartitionReplica::cancel_copy_without_source(TimePoint now) {
                partition_);
   clear_role(now);
   replaced_log_.reset();
-  log_.start_restore(context_.view, RestoreTarget::kEndOfLog);
+  start_restore(RestoreTarget::kEndOfLog);
   return now;
 }
 
@@ -375,6 +414,7 @@ TimePoint PartitionReplica::poll(TimePoint now) {
   }
   if (!is_steady_ || log_.get_buffer().get_chunk_count() != trimmed_chunk_count_) {
     trim_log();
+    update_checkpoint_limit();
     trimmed_chunk_count_ = log_.get_buffer().get_chunk_count();
   }
   const TimePoint deadline = std::min(copy_deadline, poll_role(now));
@@ -421,11 +461,35 @@ Lsn PartitionReplica::get_last_trimmable_lsn() const {
 }
 
 Lsn PartitionReplica::get_last_synced_lsn() const {
-  const Lsn lsn = primary_ ? primary_->get_synced_limit() : log_.get_commit_lsn();
+  const Lsn lsn = std::min(primary_ ? primary_->get_synced_limit() : log_.get_commit_lsn(),
+                           get_witnessed_lsn());
   return is_live() && get_group().witnesses.empty() &&
                  common_durable_lsn_ >= log_.get_buffer().get_base().lsn
              ? std::min(lsn, common_durable_lsn_)
              : lsn;
+}
+
+Lsn PartitionReplica::get_witnessed_lsn() const {
+  Lsn lsn = std::numeric_limits<Lsn>::max();
+  if (!has_serving_witnesses()) {
+    return catch_up_lsn_ == log_.get_buffer().get_base().lsn && has_absent_peer() ? 0 : lsn;
+  }
+  for (const Member witness : get_group().witnesses) {
+    const auto entry = witness_synced_lsns_.find(witness);
+    lsn = std::min(lsn, entry == witness_synced_lsns_.end() ? 0 : entry->second);
+  }
+  return lsn;
+}
+
+// A restore replays only the records after its checkpoint.
+void PartitionReplica::update_checkpoint_limit() {
+  const GroupView& group = get_group();
+  const LogBuffer& buffer = log_.get_buffer();
+  const Lsn start_lsn = log_.get_checkpoint_lsn();
+  const bool must_wait = (group.is_offline() || group.is_promoting || has_serving_witnesses()) &&
+                         start_lsn >= buffer.get_base().lsn && start_lsn <= buffer.get_tail().lsn &&
+                         buffer.count_bytes_after(start_lsn) <= context_.get_max_unsynced_bytes();
+  log_.set_checkpoint_limit(must_wait ? get_witnessed_lsn() : start_lsn);
 }
 
 void PartitionReplica::trim_log() {
@@ -441,7 +505,8 @@ void PartitionReplica::trim_log() {
   const bool awaits_catch_up = catch_up_lsn_ == log_.get_buffer().get_base().lsn;
   log_.trim(
       std::max(awaits_catch_up ? context_.get_catch_up_bytes() : 0, context_.get_retained_bytes()),
-      std::min({max_lsn, log_.get_durable_lsn(), get_limit(/*is_required_only=*/false)}));
+      std::min({max_lsn, get_witnessed_lsn(), log_.get_durable_lsn(),
+                get_limit(/*is_required_only=*/false)}));
 }
 
 void PartitionReplica::add_to_report(WorkerReport& report) const {
@@ -452,6 +517,7 @@ void PartitionReplica::add_to_report(WorkerReport& report) const {
   // A promoted node reports an unusable log instead, and stays listed for its other partitions.
   report.has_lost_data |=
       is_listed && !get_group().is_promoting && !log_.is_complete() && !is_restoring();
+  report.needs_witnesses |= needs_witnesses();
   report.log_state = std::max(report.log_state, get_log_state());
   if (primary_) {
     primary_->add_to_report(report);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "cluster/replication/follower.h"
@@ -78,6 +79,12 @@ class PartitionReplica {
     return contains_member(get_group().live, context_.get_self());
   }
   [[nodiscard]] bool has_absent_replica() const;
+  // Returns true if another replica may need records from the witnesses.
+  [[nodiscard]] bool has_absent_peer() const;
+  [[nodiscard]] bool has_serving_witnesses() const {
+    return is_live() && !get_group().witnesses.empty() && !get_group().is_offline();
+  }
+  [[nodiscard]] bool needs_witnesses() const;
   [[nodiscard]] bool has_stream() const { return follower_ && follower_->has_stream(); }
   [[nodiscard]] bool is_copying() const {
     return log_.get_content() == ReplicaLog::Content::kCopying;
@@ -88,7 +95,11 @@ class PartitionReplica {
   [[nodiscard]] Lsn get_last_trimmable_lsn() const;
   // Returns the last LSN that the disk of no live replica, learner or witness is known to lack.
   [[nodiscard]] Lsn get_last_synced_lsn() const;
+  // Returns the last LSN that the witnesses cannot need from this replica again.
+  [[nodiscard]] Lsn get_witnessed_lsn() const;
+  void update_checkpoint_limit();
   void update_counted_disks();
+  void start_restore(RestoreTarget target);
   void poll_restore(TimePoint now);
   void follow_during_restore();
   void assign_role(TimePoint now);
@@ -123,8 +134,9 @@ class PartitionReplica {
   std::optional<Epoch> all_counted_since_;
   // The durable LSN when they last did. The disks need no backfill up to it.
   Lsn common_durable_lsn_ = 0;
-  Lsn announced_checkpoint_lsn_ = 0;
-  bool has_stopped_peer_ = false;  // A replica has refused a connection since then.
+  bool has_stopped_peer_ = false;              // A replica has refused a connection since then.
+  bool has_excluded_disk_ = false;             // A view has excluded a disk since then.
+  std::map<Member, Lsn> witness_synced_lsns_;  // From the WitnessProgress of this term.
 
   std::optional<Primary> primary_;
   std::optional<Follower> follower_;

@@ -23,9 +23,11 @@ void ReplicaLog::reset(LogPosition base, Content content) {
   pending_pieces_.clear();
 }
 
-void ReplicaLog::start_restore(const View& view, RestoreTarget target) {
+void ReplicaLog::start_restore(const View& view, RestoreTarget target,
+                               std::size_t kept_record_bytes) {
   reset({}, Content::kRestoring);
   restart_epochs_ = target == RestoreTarget::kEndOfLog ? view.restart_epochs : std::vector<Epoch>();
+  store_->set_kept_record_bytes(kept_record_bytes);
   store_->start_restore(view, target);
 }
 

@@ -35,7 +35,8 @@ class ReplicaLog {
   [[nodiscard]] Lsn get_durable_lsn() const { return durable_lsn_; }
   [[nodiscard]] ReplicatedState& get_state() const { return *state_; }
 
-  void start_restore(const View& view, RestoreTarget target);
+  // See ReplicaStore::set_kept_record_bytes.
+  void start_restore(const View& view, RestoreTarget target, std::size_t kept_record_bytes);
   // Returns the result of the restore when it ends. After an error the content is kEmpty.
   std::optional<Status> poll_restore();
 
@@ -58,6 +59,7 @@ class ReplicaLog {
   // Queues `piece` for installation when the current tail commits. An empty piece ends the copy.
   void add_copy_piece(ByteView piece);
   [[nodiscard]] Lsn get_checkpoint_lsn() const { return store_->get_checkpoint_lsn(); }
+  void set_checkpoint_limit(Lsn lsn) { store_->set_checkpoint_limit(lsn); }
   [[nodiscard]] Lsn get_synced_lsn() const { return store_->get_synced_lsn(); }
   [[nodiscard]] bool is_backlogged() const { return store_->is_backlogged(); }
 

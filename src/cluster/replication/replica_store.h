@@ -29,11 +29,14 @@ class ReplicaStore {
   // Returns std::nullopt while the restore runs, and then the position of the last restored record.
   // Appends continue from that position.
   virtual std::optional<Result<LogPosition>> poll_restore() = 0;
-  // After a restore of kRestartEpoch in a group with witnesses, returns the last restored records,
-  // which the witnesses may not have written.
+  // Makes the next restores keep about the last `byte_count` of their records, which the witnesses
+  // may not have written.
+  virtual void set_kept_record_bytes(std::size_t /*byte_count*/) {}
   virtual std::optional<LogBuffer> take_restored_records() { return std::nullopt; }
-  // Returns the LSN at which the newest checkpoint of this process has started, or 0.
+  // Returns the LSN at which the newest checkpoint or copy started, or a later restore ended.
   [[nodiscard]] virtual Lsn get_checkpoint_lsn() const { return 0; }
+  // A checkpoint that starts after `lsn` stays incomplete, unless the disk needs it.
+  virtual void set_checkpoint_limit(Lsn /*lsn*/) {}
 
   // These three are for kDeferredRestartEpoch.
   virtual void resume_restore() = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "cluster/replication/copy_pacer.h"
 #include "cluster/replication/messages.h"
@@ -32,7 +33,12 @@ struct ReplicationContext {
   std::uint64_t last_witness_piece = std::uint64_t{actor.self.lane} << 48;
   bool is_log_memory_full = false;  // The logs of all replicas exceed catch_up_log_bytes.
   bool is_reading_witness_files = true;
+  // False until a view has the worker count of a restarted arbitrator.
+  bool is_addressable = true;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.
+  // The highest values of ReplicaProgress that this witness has learned.
+  std::uint64_t announced_group_bytes = 0;
+  std::map<PartitionId, Lsn> common_durable_lsns;
   std::size_t node_partition_count = 1;
   std::vector<TimePoint> poll_times;  // When each replica must be polled, indexed by PartitionId.
   CopyPacer copy_pacer{settings, actor.get_worker_count()};
@@ -56,11 +62,15 @@ struct ReplicationContext {
   [[nodiscard]] bool is_held(NodeId node) const {
     return std::ranges::count(learner_hold.nodes, node) > 0;
   }
+  // All partitions of the node have about the same size.
+  [[nodiscard]] std::uint64_t estimate_data_bytes() const {
+    return partition_bytes * node_partition_count;
+  }
   // Returns the limit for all partitions of one group. Beyond the size of the data, a copy costs
-  // less than the log. All partitions have about the same size.
+  // less than the log.
   [[nodiscard]] std::uint64_t get_witness_log_limit() const {
-    return std::max<std::uint64_t>(partition_bytes * node_partition_count,
-                                   settings.min_witness_log_bytes);
+    return std::max<std::uint64_t>(
+        {estimate_data_bytes(), announced_group_bytes, settings.min_witness_log_bytes});
   }
   // Returns the processes outside the group of `partition`. Any of them may have witness files of
   // it.
@@ -87,6 +97,14 @@ struct ReplicationContext {
   [[nodiscard]] std::size_t get_max_log_memory_bytes() const {
     return std::max(get_catch_up_bytes(), settings.uncommitted_log_bytes);
   }
+  // Returns how many archived bytes of one partition may wait for the disk of a witness.
+  [[nodiscard]] std::size_t get_max_unwritten_bytes() const {
+    return std::max(get_catch_up_bytes() / 2, settings.uncommitted_log_bytes);
+  }
+  // Returns about how much committed log of one partition a witness can lose with its memory.
+  [[nodiscard]] std::size_t get_max_unsynced_bytes() const {
+    return get_max_unwritten_bytes() + settings.retained_log_bytes;
+  }
   [[nodiscard]] Endpoint get_endpoint(NodeId node, PartitionId partition) const {
     return get_partition_endpoint(view.topology, partition, node);
   }
@@ -107,10 +125,11 @@ struct ReplicationContext {
 
   // Sends a periodic message, unless earlier frames are still queued for a stalled peer.
   template <typename M>
-  void send_unless_backlogged(NodeId node, const M& message) const {
+  void send_unless_backlogged(NodeId node, const M& message,
+                              Urgency urgency = Urgency::kImmediate) const {
     if (actor.transport.get_queued_bytes(get_endpoint(node, get_message_partition(message))) <=
         settings.uncommitted_log_bytes + 16 * kMiB) {
-      send(node, message);
+      send(node, message, urgency);
     }
   }
   template <typename M>

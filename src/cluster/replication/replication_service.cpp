@@ -163,6 +163,11 @@ Status ReplicationService::check_log_memory() const {
 void ReplicationService::install_view(View view, TimePoint now) {
   const bool was_live = has_view() && is_live_process(context_.view, context_.get_self());
   context_.view = std::move(view);
+  if (context_.actor.self.node == kArbitratorId) {
+    auto& worker_count = context_.view.topology.nodes[kArbitratorId.value].description.worker_count;
+    context_.is_addressable = worker_count == context_.actor.get_worker_count();
+    worker_count = context_.actor.get_worker_count();
+  }
   if (was_live && !is_live_process(context_.view, context_.get_self())) {
     probe_links();
   }
@@ -186,7 +191,7 @@ void ReplicationService::install_view(View view, TimePoint now) {
 void ReplicationService::update_witnesses() {
   backfilling_groups_.clear();
   restarted_groups_.clear();
-  // The view that admits a restarted arbitrator gives its partitions to its workers.
+  // A later view gives the partitions to the workers of a node that has restarted with others.
   if (context_.view.topology.get_worker_count(context_.actor.self.node) !=
       context_.actor.get_worker_count()) {
     return;
@@ -282,6 +287,9 @@ void ReplicationService::add_witnesses_to_report(WorkerReport& report, TimePoint
       std::erase(report.restored_groups, std::pair(group, view.groups[group.value].term));
     }
     report.has_bad_witness_disk |= witness.get_log().has_bad_disk(now);
+    if (!witness.extends_every_disk() && std::ranges::count(report.incomplete_groups, group) == 0) {
+      report.incomplete_groups.push_back(group);
+    }
     if (witness.has_overflowed() && std::ranges::count(report.overflowed_groups, group) == 0) {
       report.overflowed_groups.push_back(group);
     }

@@ -38,12 +38,16 @@ Witness::Witness(ReplicationContext& context, PartitionId partition)
       log_(context, partition),
       backfill_(Backfill{}),
       is_listed_(contains_member(get_group().list_log_holders(), context.get_self())) {
+  context_.common_durable_lsns[partition] = 0;
   update_role();
 }
 
 void Witness::restore_log(StoredWitnessLog stored) {
   has_unlisted_records_ = true;
   search_ = {};
+  for (const StoredWitnessPiece& piece : stored.pieces) {
+    record_requirements(piece.header.common_durable_lsn, piece.header.max_group_bytes);
+  }
   if (!log_.is_started()) {
     follower_.reset();  // Its request describes an empty log.
   }
@@ -101,12 +105,8 @@ bool Witness::install_view() {
   const bool was_listed = std::exchange(
       is_listed_, contains_member(get_group().list_log_holders(), context_.get_self()));
   const Member* process = find_member(context_.view, context_.actor.self.node);
-  // The successors may have a lower size limit, as the arbitrator does.
-  const bool may_exceed_successors =
-      context_.get_witness_log_limit() > context_.settings.min_witness_log_bytes;
-  const bool is_copied = !may_exceed_successors && !get_group().witnesses.empty() &&
-                         !log_.has_earlier_archives() && process != nullptr &&
-                         *process == context_.get_self();
+  const bool is_copied = !get_group().witnesses.empty() && !log_.has_earlier_archives() &&
+                         process != nullptr && *process == context_.get_self();
   has_unlisted_records_ |= is_new_generation || (!is_listed_ && !(was_listed && is_copied));
   if (!is_listed_ || is_new_generation) {
     remove_mirror();
@@ -121,11 +121,10 @@ bool Witness::install_view() {
     backfill_ = Backfill{};
     reaches_every_disk_ = false;
     coverage_ = {};
-    checkpoint_lsn_ = 0;
   }
   search_ = {.source = search_.source};
   update_role();
-  if (!is_listed_) {
+  if (!is_listed_ || !follower_) {
     log_.archive_records(0);
   }
   return true;
@@ -134,7 +133,7 @@ bool Witness::install_view() {
 // While no view can admit a restarted arbitrator, it follows the primary without being required.
 bool Witness::should_follow() const {
   const GroupView& group = get_group();
-  if (is_closed_ || group.is_offline()) {
+  if (is_closed_ || group.is_offline() || !context_.is_addressable) {
     return false;
   }
   return contains_member(group.witnesses, context_.get_self()) ||
@@ -186,9 +185,8 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
   dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
     send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
   });
-  dispatch_message<CheckpointNotice>(message, [&](const CheckpointNotice& notice) {
-    checkpoint_lsn_ = std::max(checkpoint_lsn_, notice.start_lsn);
-  });
+  dispatch_message<ReplicaProgress>(
+      message, [&](const ReplicaProgress& progress) { handle_replica_progress(sender, progress); });
   dispatch_message<WitnessEndRequest>(message, [&](const WitnessEndRequest& request) {
     if (is_listed_ && has_installed_seal(request.log) && !awaits_first_backfill()) {
       context_.send(sender.node, WitnessEndResponse{request.holder, request.log, request.number,
@@ -204,20 +202,41 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
   });
 }
 
+void Witness::handle_replica_progress(Member sender, const ReplicaProgress& progress) {
+  if (progress.term != get_group().term || !follower_ || !follower_->has_stream()) {
+    return;
+  }
+  record_requirements(progress.common_durable_lsn, progress.max_group_bytes);
+  if (log_.get_archive().get_end().lsn < progress.checkpoint_lsn &&
+      log_.get_commit_lsn() >= progress.checkpoint_lsn) {
+    log_.archive_records(0);
+  }
+  context_.send_unless_backlogged(
+      sender.node,
+      WitnessProgress{partition_, progress.term,
+                      needs_records_of_primary() ? 0 : log_.get_archive().get_synced_lsn()},
+      Urgency::kDeferred);
+}
+
+void Witness::record_requirements(Lsn common_durable_lsn, std::uint64_t max_group_bytes) {
+  Lsn& known_lsn = context_.common_durable_lsns.at(partition_);
+  known_lsn = std::max(known_lsn, common_durable_lsn);
+  if (max_group_bytes > context_.announced_group_bytes) {
+    context_.announced_group_bytes = max_group_bytes;
+    context_.send_to_witness_store(RaiseWitnessLogLimit{max_group_bytes});
+  }
+}
+
 TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
   if (is_closed_ && !log_.has_pending_write() && !log_.has_failed_tail_write()) {
     remove_mirror();
   } else if (mirror_) {
     mirror_->update_file(now);
   }
-  if (checkpoint_lsn_ != 0 && log_.get_commit_lsn() >= checkpoint_lsn_) {
-    checkpoint_lsn_ = 0;
-    log_.archive_records(0);
-  }
   if (follower_) {
-    follower_->set_witness_state(log_.get_archive().get_synced_lsn(),
-                                 backfill_ && !backfill_->is_primary_exhausted);
+    follower_->set_witness_state(log_.get_archive().get_synced_lsn(), needs_records_of_primary());
   }
+  is_memory_full |= log_.count_unwritten_bytes() > context_.get_max_unwritten_bytes();
   const TimePoint deadline =
       follower_ && !is_memory_full ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
   return std::min({deadline, poll_search(now), log_.poll(now)});
@@ -256,7 +275,8 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
 }
 
 bool Witness::awaits_first_backfill() const {
-  return backfill_ && !backfill_->is_primary_exhausted && get_group().former_witnesses.empty();
+  return needs_records_of_primary() && get_group().former_witnesses.empty() &&
+         get_group().earlier_seals.empty();
 }
 
 bool Witness::has_installed_seal(const SealedLogId& log) const {
@@ -280,11 +300,14 @@ void Witness::answer_backfill_request(Member sender, const BackfillRequest& requ
   const bool has_oldest_record = is_listed_ && log_.is_started() && !backfill_ &&
                                  request.base.lsn <= log_.get_base().lsn &&
                                  !log_.get_archive().has_dropped_piece();
-  log_.read_piece(
-      request.base.lsn, ReadDirection::kBackward, sender.node,
-      [this, sender, base = request.base, has_oldest_record](const LogPiece& piece) {
-        context_.send(sender.node, BackfillResponse{partition_, base, has_oldest_record, piece});
-      });
+  log_.read_piece(request.base.lsn, ReadDirection::kBackward, sender.node,
+                  [this, sender, base = request.base, has_oldest_record](const LogPiece& piece) {
+                    context_.send(sender.node,
+                                  BackfillResponse{partition_, base, has_oldest_record, piece,
+                                                   /*is_last=*/false,
+                                                   context_.common_durable_lsns.at(partition_),
+                                                   context_.get_witness_log_limit()});
+                  });
 }
 
 void Witness::handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now) {
@@ -293,6 +316,7 @@ void Witness::handle_backfill_response(Member sender, BackfillResponse& response
       response.requester_base != log_.get_base()) {
     return;
   }
+  record_requirements(response.common_durable_lsn, response.max_group_bytes);
   const bool is_extended = log_.prepend_piece(std::move(response.piece));
   if (is_extended) {
     context_.count_event("replication_backfilled_pieces_total",
@@ -327,7 +351,7 @@ Duration Witness::measure_backfill_delay(TimePoint now) const {
 }
 
 bool Witness::is_backfill_memory_full() const {
-  return log_.get_archive().get_memory_bytes() >
+  return log_.get_archive().get_backfilled_memory_bytes() >
          std::min(context_.settings.learner_window_bytes, context_.get_max_log_memory_bytes() / 2);
 }
 

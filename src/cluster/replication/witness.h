@@ -35,6 +35,10 @@ class Witness {
 
   // Returns true if this log makes those of the former witnesses unnecessary.
   [[nodiscard]] bool has_whole_log() const;
+  // Returns true if this log is known to continue the disk of every replica.
+  [[nodiscard]] bool extends_every_disk() const {
+    return log_.is_started() && log_.get_base().lsn <= context_.common_durable_lsns.at(partition_);
+  }
   [[nodiscard]] bool has_overflowed() const {
     return is_listed_ && log_.get_archive().has_dropped_piece();
   }
@@ -67,6 +71,11 @@ class Witness {
   void update_role();
   void remove_mirror();
   void update_coverage();
+  void handle_replica_progress(Member sender, const ReplicaProgress& progress);
+  void record_requirements(Lsn common_durable_lsn, std::uint64_t max_group_bytes);
+  [[nodiscard]] bool needs_records_of_primary() const {
+    return backfill_ && !backfill_->is_primary_exhausted;
+  }
   void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
   // Returns true if an absent replica's disk may lack records that only its peers have.
   [[nodiscard]] bool awaits_first_backfill() const;
@@ -96,7 +105,6 @@ class Witness {
   // It has had records that a backfill may have missed, so no view releases it while a replica is
   // absent.
   bool has_unlisted_records_ = false;
-  Lsn checkpoint_lsn_ = 0;  // Of a CheckpointNotice, until the records up to it are archived.
   bool is_closed_ = false;
   AckCoverage coverage_;  // Of an earlier process.
 };

@@ -103,6 +103,7 @@ void WitnessLog::start_generation() {
   recent_log_.advance_commit(get_tail().lsn);
   archive_records(0);
   recent_log_ = {};
+  pending_coverage_.reset();
   if (get_archive().get_total_bytes() == 0) {
     archives_.pop_back();
   }
@@ -110,6 +111,12 @@ void WitnessLog::start_generation() {
 }
 
 void WitnessLog::write_tail(AckCoverage coverage) {
+  archive_records(0);
+  pending_coverage_ = coverage;
+  pending_tail_base_ = get_commit_lsn();
+}
+
+void WitnessLog::send_tail(AckCoverage coverage) {
   archive_records(0);
   const LogPiece tail = recent_log_.get_buffer().copy_records(
       get_commit_lsn(), get_tail().lsn, std::numeric_limits<std::size_t>::max());
@@ -245,6 +252,10 @@ TimePoint WitnessLog::poll(TimePoint now) {
   archive_records((context_.shared_memory != nullptr ? 0 : context_.get_retained_bytes()) +
                   context_.settings.copy_piece_bytes);
   recent_log_.trim(context_.get_retained_bytes(), get_archive().get_end().lsn);
+  if (pending_coverage_ && get_archive().get_synced_lsn() >= pending_tail_base_) {
+    send_tail(*pending_coverage_);
+    pending_coverage_.reset();
+  }
   TimePoint deadline = kNever;
   for (LogArchive& archive : archives_) {
     deadline = std::min(deadline, archive.poll(now));

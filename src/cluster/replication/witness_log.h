@@ -30,7 +30,7 @@ class WitnessLog {
   // Ends the log after a cluster recovery. It is unknown which of its records have survived, so
   // they are then read only backward, by a backfill that compares their positions.
   void start_generation();
-  // Writes all records to disk, with the statement `coverage`.
+  // Writes all records to disk, and then the statement `coverage`.
   void write_tail(AckCoverage coverage);
   // Frees the disk space. Call it before the destructor, unless the process ends.
   void discard_archive();
@@ -50,7 +50,7 @@ class WitnessLog {
   void archive_records(std::size_t retained_bytes);
   [[nodiscard]] bool has_bad_disk(TimePoint now) const;
   [[nodiscard]] bool has_pending_write() const {
-    return is_writing_tail_ || count_unwritten_bytes() > 0;
+    return pending_coverage_ || is_writing_tail_ || count_unwritten_bytes() > 0;
   }
   [[nodiscard]] bool has_failed_tail_write() const { return has_failed_tail_write_; }
   // Returns the size of the archived records that wait for the disk.
@@ -71,12 +71,15 @@ class WitnessLog {
   void add_stored_archives(std::vector<StoredWitnessPiece> pieces);
   // Extends the last archive with the earlier ones that it has reached.
   void join_archives();
+  void send_tail(AckCoverage coverage);
 
   ReplicationContext& context_;
   PartitionId partition_;
   ReplicaLog recent_log_;           // Its base is at most the end of the last archive.
   std::list<LogArchive> archives_;  // Oldest first; never empty.
   std::vector<WitnessPieceId> tail_ids_;
+  std::optional<AckCoverage> pending_coverage_;  // Its tail waits for the earlier pieces.
+  Lsn pending_tail_base_ = 0;
   bool is_writing_tail_ = false;  // The last of `tail_ids_`.
   bool has_failed_tail_write_ = false;
 };

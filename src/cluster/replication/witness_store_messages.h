@@ -38,6 +38,7 @@ struct WitnessPieceHeader {
   std::optional<AckCoverage> coverage;
   // The highest value so far applies, because a node that restores its data underestimates it.
   std::uint64_t max_group_bytes = 0;
+  Lsn common_durable_lsn = 0;  // See ReplicaProgress.
   // The witness lane sets the remaining fields.
   std::int64_t sequence = 0;  // Orders the pieces of one term by age.
   std::uint64_t record_bytes = 0;
@@ -110,6 +111,13 @@ struct StoredWitnessLog {
 struct WitnessFilesRead {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 39);
   PartitionId unused_partition;
+};
+
+// See WitnessPieceHeader::max_group_bytes. The worker with the largest partition may write no
+// piece.
+struct RaiseWitnessLogLimit {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 41);
+  std::uint64_t max_group_bytes = 0;
 };
 
 // Control to workers, before a clean exit. A worker stops acknowledging as a witness, and returns

@@ -81,6 +81,20 @@ class WitnessLogScenarioTest : public ScenarioTest {
     expect_takeover(write);
   }
 
+  void expect_takeover_after_recovery() {
+    Nodes processes = cluster_->list_processes();
+    cut_power(processes);
+    std::erase(processes, kA);
+    start_nodes(processes);
+    wait_until(
+        "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
+    run_for(3s);
+    Call write = commit_write();
+    crash_nodes(peers_);
+    start_nodes({kA});
+    expect_takeover(write, 2);
+  }
+
   void terminate_process(NodeId node) {
     cluster_->get_operator().send_command(node, DrainCommand{true});
     wait_until(
@@ -436,31 +450,82 @@ TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringAPowerLossTakesOverAfterIt)
   start_cluster();
   commit_transfer_without_a();
   run_for(3500ms);
-  Nodes processes = cluster_->list_processes();
-  cut_power(processes);
-  std::erase(processes, kA);
-  start_nodes(processes);
-  wait_until(
-      "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
-  run_for(3s);
-  Call write = commit_write();
-  crash_nodes(peers_);
-  start_nodes({kA});
-  expect_takeover(write, 2);
+  expect_takeover_after_recovery();
 }
 
-TEST_P(WitnessLogScenarioTest, WitnessKeepsItsFilesIfItsSuccessorHasALowerLimit) {
-  options_.shape.group_count = 2;
-  options_.config.replication.min_witness_log_bytes = 1 * kKiB;
+TEST_P(WitnessLogScenarioTest, CheckpointWaitsForTheStalledDisksOfTheWitnesses) {
+  options_.config.durability.checkpoint_interval = 100ms;
+  start_cluster();
+  commit_transfer_without_a();
+  pause_witness_stores(cluster_->list_processes(), kIndefinitely);
+  run_for(3500ms);
+  expect_takeover_after_recovery();
+}
+
+TEST_P(WitnessLogScenarioTest, DrainedNodeTakesOverAfterAPowerLoss) {
+  options_.config.replication.retained_log_bytes = 1 * kMiB;
+  start_cluster();
+  terminate_process(kA);
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  run_for(1s);
+  expect_takeover_after_recovery();
+}
+
+TEST_P(WitnessLogScenarioTest, LogSurvivesCrashesOfTheWitnessesOfAnOfflineGroup) {
+  options_.config.replication.retained_log_bytes = 1 * kMiB;
   start_cluster();
   commit_transfer_without_a();
   run_for(1s);
-  pause_nodes({witnesses_.front()});
-  wait_until("the release of the former witnesses", [&] {
-    return get_view().get_group(kA).list_log_holders() == std::vector{get_view().arbitrator};
-  });
-  run_for(200ms);
-  EXPECT_GT(count_witness_files(witnesses_.back()), 0);
+  const Nodes witnesses = list_witnesses();
+  crash_nodes(peers_);
+  wait_until("the seal", [&] { return get_view().get_group(kA).is_sealed(); });
+  for (const NodeId node : witnesses + Nodes{kB}) {
+    crash_nodes({node});
+    wait_until_removed({node});
+    start_nodes({node});
+    wait_until("the rejoin", [&] { return is_live(node); });
+    run_for(2s);
+  }
+  Call write = commit_write();
+  crash_nodes({kB});
+  resume_nodes({kA});
+  expect_takeover(write);
+}
+
+TEST_P(WitnessLogScenarioTest, BackfillEndsAlthoughNewRecordsAlwaysWaitForTheDisk) {
+  options_.config.replication.learner_window_bytes = 160;
+  options_.config.replication.copy_piece_bytes = 75;
+  start_cluster();
+  commit_transfer_without_a();
+  for (const NodeId node : cluster_->list_processes()) {
+    get_disk(node).get_conditions().sync_latency = {10ms, 10ms};
+  }
+  const NodeId witness = list_witnesses().front();
+  crash_nodes({witness});
+  wait_until_removed({witness});
+  wait_until("the release of the former witnesses",
+             [&] { return get_view().get_group(kA).former_witnesses.empty(); });
+}
+
+TEST_P(WitnessLogScenarioTest, WitnessesKeepTheLogOfAnExcludedDiskBeyondTheMemoryOfItsPeers) {
+  options_.config.replication.uncommitted_log_bytes = 32 * kKiB;
+  start_cluster();
+  stall_disks({kA}, kIndefinitely);
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  run_for(12s);
+  expect_takeover_after_power_loss_of_a();
+}
+
+TEST_P(WitnessLogScenarioTest, WitnessesOfAnExcludedDiskAreReleasedWhenItIsComplete) {
+  options_.config.durability.disk_backlog_bytes = 1 * kKiB;
+  start_cluster();
+  stall_disks({kA}, 4s);
+  wait_until("the witnesses", [&] { return !list_witnesses().empty(); });
+  wait_until("their release", [&] { return list_witnesses().empty(); });
+  EXPECT_GT(get_counter("log_gaps_total"), 0);
+  cut_power({kA});
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  expect_takeover_after_power_loss_of_a();
 }
 
 TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringACleanStopTakesOverAfterTheStart) {
@@ -760,6 +825,44 @@ TEST_P(ArbitratorLogScenarioTest, ReturnedRackIsCopiedAfterACrashOfTheArbitrator
   resume_nodes(first_side_);
   expect_service_with(write);
   EXPECT_GT(get_counter("replication_copies_total"), 0);
+}
+
+class ArbitratorLogOfThreeScenarioTest : public ArbitratorLogScenarioTest {
+ protected:
+  void expect_takeover_after_restarts(bool erases_disks) {
+    options_.shape.group_count = 1;
+    options_.config.replication.copy_piece_bytes = options_.config.replication.retained_log_bytes =
+        kMiB;
+    options_.config.durability = {};  // No checkpoint starts.
+    start_cluster();
+    commit_transfer_without_a();
+    for (const NodeId peer : peers_) {
+      terminate_process(peer);
+      erases_disks ? restart_with_empty_disk(peer) : start_nodes({peer});
+      wait_until("the rejoin", [&] { return is_live(peer); });
+      run_for(500ms);
+    }
+    Call write = commit_write();
+    cut_power({kArbitratorId});
+    start_nodes({kArbitratorId});
+    run_for(1s);
+    crash_nodes(peers_);
+    resume_nodes({kA});
+    run_for(3s);
+    std::ignore = cluster_->get_operator().run_command(kA, DeclareStoppedCommand{peers_}, 5s);
+    expect_service_with(write);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Replicas, ArbitratorLogOfThreeScenarioTest, testing::Values(3),
+                         testing::PrintToStringParamName());
+
+TEST_P(ArbitratorLogOfThreeScenarioTest,
+       LogSurvivesRestartsOfThePeersAndAPowerLossOfTheArbitrator) {
+  expect_takeover_after_restarts(/*erases_disks=*/false);
+}
+
+TEST_P(ArbitratorLogOfThreeScenarioTest, LogSurvivesCopiesOfThePeersAndAPowerLossOfTheArbitrator) {
+  expect_takeover_after_restarts(/*erases_disks=*/true);
 }
 
 }  // namespace
