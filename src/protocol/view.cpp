@@ -292,7 +292,7 @@ bool is_epoch_discarded(const View& view, Epoch epoch) {
          std::ranges::any_of(view.discarded_epochs, [&](const Outage& range) {
            return epoch.generation > range.end.generation
                       ? epoch.generation - range.end.generation <= kMaxDiscardedGenerationCount
-                      : range.first <= epoch && epoch <= range.end;
+                      : range.first <= epoch && epoch < range.end;
          });
 }
 

@@ -138,7 +138,8 @@ struct View {
   std::vector<Member> former_replicas;
   // The views at which a declaration replaced a quorum of the voters, oldest first.
   std::vector<ViewNumber> declaration_views;
-  // The epochs, `end` included, that such voters may have used in a generation that continued.
+  // The epochs that such voters may have used in a generation that continued. No partition enters
+  // `end` either, but it is the first to become durable afterwards.
   std::vector<Outage> discarded_epochs;
   // Until the next such range is known, no process serves and no partition follows announcements.
   bool is_discarding_epochs = false;
@@ -227,7 +228,7 @@ Status check_compatibility(const View& view, NodeId self);
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);
 
-// Returns the last epoch of View::discarded_epochs, or the zero epoch.
+// Returns the last `end` of View::discarded_epochs, or the zero epoch.
 Epoch get_last_discarded_epoch(const View& view);
 
 // Returns true if a cluster recovery or a declaration discarded `epoch`.
