@@ -152,6 +152,19 @@ def test_declaration_refuses_processes_that_answer_across_a_split(start_cluster)
                                         "--yes")
 
 
+def test_declaration_lasts_until_the_recovery_that_needs_it(start_cluster):
+    cluster = start_cluster(node_count=2, wait_timeout_seconds=30)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(1)
+    import_rows(cluster, 100)
+    cluster.pause_and_kill_nodes(ARBITRATOR, 2)
+    cluster.start_nodes(ARBITRATOR, 2)
+    cluster.wait_for_status(lambda status: (status["blocked"] or {}).get("command"), "the advice")
+    cluster.run_command("cluster", "declare-stopped", "--node", 1, "--yes")
+    cluster.wait_until_live()
+    assert cluster.run_json_command("scan", "t", "--count")["row_count"] == 100
+
+
 def test_failed_drain_is_withdrawn(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     import_rows(cluster, 4000, "x" * 10_000)

@@ -499,6 +499,11 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   // start a recovery before this node has compared its epoch with the confirmed one.
   Status publish_declaration(TimePoint now) {
     constexpr Epoch kNoRecovery{UINT32_MAX, UINT64_MAX};
+    for (Member& member : declared_) {
+      if (find_member(*membership_.get_view(), member.node) == nullptr) {
+        member.incarnation = {};
+      }
+    }
     const RecoveryForecast recovery = forecast_recovery(collect_facts(now), declared_);
     const Epoch expected = forecast_.value().min_restart_epoch.value_or(recovery.durable_epoch);
     const Epoch restart_epoch = recovery.restart_epoch.value_or(kNoRecovery);
@@ -560,7 +565,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
         return membership_.get_view()->number > first_view_ && membership_.has_quorum(now);
       }
       const View& view = *membership_.get_view();
-      return get_node_state(view, member) == NodeState::kJoining ||
+      // A view can exclude the process before the recovery, which still needs the declaration.
+      const bool is_unblocked = view.get_generation() != generation_ || membership_.has_quorum(now);
+      return (get_node_state(view, member) == NodeState::kJoining && is_unblocked) ||
              (member.node == kArbitratorId && membership_.has_quorum(now) &&
               !is_arbitrator_witness(view));
     });
