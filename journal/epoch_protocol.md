@@ -37,7 +37,8 @@ recovery waits for a disk whose watermark postdates its admission, or for a whol
 The simulator found the rule's cost (`--seed 40057 --faults crash,damage,disk,power,stop` at 75d4432):
 in one group of three, the last live node was admitted 20 ms before it crashed and another node had
 lost its watermark file, so recovery waits although the third disk knows the durable epoch. Proving
-that needs the live sets of earlier views, which a view does not keep. This is not fixed.
+that needs the live sets of earlier views, which a view does not keep. A later rule accepts one lost
+watermark once all disks and the arbitrator have reported, because two processes sync each durable epoch.
 
 ## Passing an unhealthy disk
 

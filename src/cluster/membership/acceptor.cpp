@@ -38,9 +38,9 @@ TimePoint Acceptor::poll(TimePoint now) {
   }
   is_store_busy_ = true;
   const Endpoint store{context_.self.node, kVoterStoreLane};
+  first_save_time_ = std::min(first_save_time_, now);
   if (is_loaded_) {
     is_dirty_ = false;
-    first_save_time_ = std::min(first_save_time_, now);
     saving_view_ = state_.chosen ? state_.chosen->view.number : ViewNumber{};
     saving_votes_ = std::exchange(unsaved_votes_, {});
     saving_watermark_ =
@@ -69,6 +69,11 @@ bool Acceptor::is_voter() const {
   const Member* voter =
       state_.chosen ? find_voter(state_.chosen->view, context_.self.node) : nullptr;
   return voter != nullptr && std::ranges::count(state_.incarnations, voter->incarnation) > 0;
+}
+
+bool Acceptor::has_stopped_voter() const {
+  return is_voter() && find_voter(state_.chosen.value().view, context_.self.node)->incarnation ==
+                           state_.stopped_incarnation;
 }
 
 bool Acceptor::has_replaced_disk() const {
@@ -146,7 +151,8 @@ void Acceptor::record_watermark(Epoch watermark) {
 }
 
 void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint now) {
-  if (!is_ready_ || !is_voter() || request.instance != get_instance(state_.chosen->view) ||
+  if (!is_ready_ || !is_voter() || state_.stopped_incarnation == context_.incarnation ||
+      request.instance != get_instance(state_.chosen->view) ||
       (request.proposal && !is_well_formed(request.proposal->view))) {
     return;
   }

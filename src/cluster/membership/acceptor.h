@@ -21,6 +21,16 @@ class Acceptor {
   // Starts the next instance. Precondition: is_ready(), and `chosen` is later than get_chosen().
   void record_chosen(Proposal chosen);
 
+  // Records that this process never votes again, so that its successor knows all of its votes.
+  void stop_voting() {
+    is_dirty_ |= is_ready_ && std::exchange(state_.stopped_incarnation, context_.incarnation) !=
+                                  context_.incarnation;
+  }
+  [[nodiscard]] bool is_saving_stop() const {
+    return state_.stopped_incarnation == context_.incarnation && (is_dirty_ || is_store_busy_);
+  }
+  [[nodiscard]] bool has_stopped_voter() const;  // See NodeReport.
+
   // Returns true once the state is loaded and names this incarnation on disk.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] const std::optional<Proposal>& get_chosen() const { return state_.chosen; }

@@ -18,6 +18,9 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
     if (!report->is_voter && voter != nullptr && *voter != processes_.back()) {
       evidence_.nodes_without_voter_state.push_back(processes_.back().node);
     }
+    if (report->has_stopped_voter && report->view == view.number) {
+      evidence_.stopped_voters.push_back(node);
+    }
     for (const Member declared : report->declared_stopped) {
       const Member* listed = find_member(view, declared.node);
       // A listed process that answers disproves the declaration.
@@ -28,7 +31,15 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
       }
     }
   }
+  // One such disk counts like an empty one, unless the only live node may have been a quorum.
+  const bool tolerates_inaccessible_disk =
+      std::ranges::count(nodes_, true, &NodeFacts::has_inaccessible_disk) == 1 &&
+      evidence_.nodes_without_voter_state.empty() && !is_single_node_cluster(view);
   for (NodeId node; node.value < nodes_.size(); ++node.value) {
+    if (tolerates_inaccessible_disk && get_node(node).has_inaccessible_disk) {
+      evidence_.nodes_without_voter_state.push_back(node);
+      continue;
+    }
     // A node that has left its group may exit at any time, and a new one may never start.
     const bool is_expected = node == kArbitratorId ||
                              (view.topology.is_member(node) && !view.get_group(node).is_vacant() &&
@@ -207,8 +218,12 @@ bool ClusterFacts::has_restored_arbitrator_log(GroupId group_id) const {
 
 bool ClusterFacts::is_arbitrator_reading_logs() const {
   const NodeReport* report = find_next_arbitrator_report();
-  if (report == nullptr || !is_arbitrator_witness(view_)) {
+  if (!is_arbitrator_witness(view_)) {
     return false;
+  }
+  if (report == nullptr) {
+    // A successor that has stopped answering may still have the files.
+    return get_node(kArbitratorId).is_replaced && !evidence_.declared_stopped[kArbitratorId.value];
   }
   const auto is_outdated = [&](const std::pair<GroupId, Term>& entry) {
     return entry.first.value < view_.groups.size() &&

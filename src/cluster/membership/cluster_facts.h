@@ -19,6 +19,8 @@ struct NodeFacts {
   bool is_refusing = false;         // Its port refuses connections.
   bool is_overdue = false;          // The listed process has not answered for control_timeout.
   bool has_just_connected = false;  // It was unreachable less than control_timeout ago.
+  // A process answered that has not been able to use its disk since its start. It has no `report`.
+  bool has_inaccessible_disk = false;
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.

@@ -48,7 +48,22 @@ void MembershipService::handle_message(const Message& message, TimePoint now) {
     dispatch_message<Heartbeat>(message, [&](Heartbeat& heartbeat) {
       handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
     });
+  } else if (!acceptor_.is_ready() && acceptor_.is_save_overdue(now) && is_peer(message.sender)) {
+    answer_probe_without_disk(message);
   }
+}
+
+// The reply proves that the earlier process has ended, which a cluster recovery may wait for.
+void MembershipService::answer_probe_without_disk(const Message& message) {
+  dispatch_message<Heartbeat>(message, [&](const Heartbeat& probe) {
+    if (!probe.answered_probe) {
+      context_.transport.send(
+          message.sender,
+          Heartbeat{.sequence = 1,
+                    .answered_probe = HeartbeatStamp{message.incarnation, probe.time},
+                    .report = {.cannot_sync_votes = true}});
+    }
+  });
 }
 
 void MembershipService::handle_link_failure(Endpoint peer, LinkFailure failure,
@@ -326,6 +341,7 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .declared_stopped = intent_.declared_stopped,
                     .min_restart_epoch = intent_.min_restart_epoch,
                     .requested_version = intent_.requested_version};
+  report.has_stopped_voter = acceptor_.has_stopped_voter();
   report.has_replaced_disk = acceptor_.has_replaced_disk();
   report.cannot_sync_votes = acceptor_.is_save_overdue(now);
   report.description = context_.config.topology.get_description(context_.self.node);

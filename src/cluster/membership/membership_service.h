@@ -54,8 +54,12 @@ class MembershipService final : public Actor {
   [[nodiscard]] const PeerTable& get_peers() const { return peers_; }
   [[nodiscard]] NodeState get_state() const;
   [[nodiscard]] NodeStatus get_status(TimePoint now) const;
+  // See Acceptor.
+  void stop_voting() { acceptor_.stop_voting(); }
+  [[nodiscard]] bool is_saving_stop() const { return acceptor_.is_saving_stop(); }
 
  private:
+  void answer_probe_without_disk(const Message& message);
   [[nodiscard]] bool is_peer(Endpoint endpoint) const;
   void handle_heartbeat(Member sender, Heartbeat& heartbeat, TimePoint now);
   void handle_diverged_peer(NodeId peer, bool has_peer_quorum, TimePoint now);

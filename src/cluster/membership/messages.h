@@ -164,7 +164,8 @@ struct VoterState {
   // The acceptor's state in the instance of that view.
   Ballot promised;
   std::optional<AcceptedProposal> accepted;
-  Epoch watermark;  // Only on the arbitrator: see WatermarkConfirmation.
+  Epoch watermark;                  // Only on the arbitrator: see WatermarkConfirmation.
+  Incarnation stopped_incarnation;  // The last process that a cluster stop ended. It votes no more.
 };
 
 struct LoadVoterState {

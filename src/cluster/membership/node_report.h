@@ -76,6 +76,8 @@ struct NodeReport {
   // Its disk is bad, and the durable epoch is so old that all groups will soon refuse writes.
   bool blocks_durable_epoch = false;
   bool has_replaced_disk = false;  // The node's last live process has not used its voter state.
+  bool has_stopped_voter =
+      false;  // The listed voter ended with a cluster stop, and saved this state.
   // Some group has earlier seals, and the epoch of each such group's current seal is durable.
   bool are_earlier_seals_obsolete = false;
 

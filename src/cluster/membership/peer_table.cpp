@@ -162,14 +162,16 @@ ClusterFacts PeerTable::collect_facts(TimePoint since) const {
   nodes.reserve(peers_.size());
   for (const Peer& peer : peers_) {
     const bool has_answered = peer.answered_at >= since && !peer.is_refusing;
+    const bool has_disk = peer.report.view != ViewNumber{} || !peer.report.cannot_sync_votes;
     nodes.push_back(
         {.incarnation = peer.incarnation,
-         .report = has_answered ? &peer.report : nullptr,
+         .report = has_answered && has_disk ? &peer.report : nullptr,
          .has_undecided_vote = peer.has_undecided_vote,
          .is_replaced = peer.is_replaced,
          .is_refusing = peer.is_refusing,
          .is_overdue = peer.absence_count * kControlHeartbeatInterval > settings_.control_timeout,
-         .has_just_connected = peer.answered_at < peer.reconnected_at + settings_.control_timeout});
+         .has_just_connected = peer.answered_at < peer.reconnected_at + settings_.control_timeout,
+         .has_inaccessible_disk = has_answered && !has_disk});
   }
   return {*view_, self_.node, std::move(nodes)};
 }

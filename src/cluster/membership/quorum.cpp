@@ -65,6 +65,15 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
   if (tolerates_one_rollback(view, responders)) {
     return true;
   }
+  // Their disks have every vote from before the cluster stop. Since then, only a recovery round can
+  // have chosen a view, and each one shares a second voter with these.
+  const auto has_all_votes = [&](Member voter) {
+    return responders.contains(voter.node) &&
+           std::ranges::count(evidence.stopped_voters, voter.node) > 0;
+  };
+  if (has_all_votes(view.arbitrator) && std::ranges::all_of(list_live_nodes(view), has_all_votes)) {
+    return true;
+  }
   const std::vector<Member> voters = list_voters(view);
   const auto has_responded = [&](Member voter) { return responders.contains(voter.node); };
   const auto is_declared = [&](Member voter) -> bool {

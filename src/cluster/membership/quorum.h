@@ -92,6 +92,7 @@ struct RecoveryEvidence {
   // The nodes whose running process does not have the voter state of the listed one.
   std::vector<NodeId> nodes_without_voter_state;
   bool is_declared_by_proposer = false;
+  std::vector<NodeId> stopped_voters;  // See NodeReport::has_stopped_voter.
 };
 
 // Returns true if the voters other than `responders` are a quorum.

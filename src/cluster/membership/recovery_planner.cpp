@@ -185,7 +185,8 @@ bool are_live_disks_accounted_for(const ClusterFacts& facts, const DiskSummaries
 bool depends_on_one_restarted_disk(const ClusterFacts& facts, const DiskSummaries& summaries) {
   return std::ranges::any_of(summaries, [&](const auto& entry) {
     const Member* listed = find_member(facts.get_view(), entry.first);
-    if (listed != nullptr && facts.find_report(*listed) != nullptr) {
+    if (listed != nullptr && (facts.find_report(*listed) != nullptr ||
+                              facts.get_node(entry.first).report->has_stopped_voter)) {
       return false;
     }
     DiskSummaries others = summaries;
@@ -207,7 +208,11 @@ bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summ
   // Two processes have synced each durable epoch: two data nodes, or one and the arbitrator, whose
   // watermark find_restart_epoch reads. So one lost watermark hides nothing.
   const auto has_been_live = [&](NodeId node) { return view.live_since[node.value] != kNeverLive; };
-  if (are_all_disks_reported(facts) && facts.get_responders().contains(kArbitratorId) &&
+  const auto is_inaccessible = [&](NodeId node) {
+    return facts.get_node(node).has_inaccessible_disk;
+  };
+  if (std::ranges::all_of(list_missing_disks(view.topology, summaries), is_inaccessible) &&
+      facts.get_responders().contains(kArbitratorId) &&
       std::ranges::count_if(missing, has_been_live) <= 1) {
     return true;
   }

@@ -250,8 +250,16 @@ class ViewPlanner {
     }
   }
 
+  // The leader may have suspended a node for the return of a replica that only it reaches.
+  [[nodiscard]] bool must_leader_admit() const {
+    const NodeReport* leader = facts_.get_node(view_.leader).report;
+    return facts_.get_proposer() != view_.leader && leader != nullptr && leader->is_proposer &&
+           std::ranges::any_of(view_.groups, &GroupView::is_sealed);
+  }
+
   void admit_learners(GroupId group_id, GroupView& group) {
-    if (group.is_promoting || group.is_offline() || group != view_.groups[group_id.value]) {
+    if (must_leader_admit() || group.is_promoting || group.is_offline() ||
+        group != view_.groups[group_id.value]) {
       return;
     }
     for (const NodeId node : view_.topology.list_members(group_id)) {

@@ -12,7 +12,7 @@ class BrokenLinksTest : public testing::TestWithParam<unsigned> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, BrokenLinksTest, testing::Range(0U, 160U));
 // In these, the broken links also separate the proposers.
 INSTANTIATE_TEST_SUITE_P(RareSeeds, BrokenLinksTest,
-                         testing::Values(930, 948, 1342, 1576, 2516, 2614));
+                         testing::Values(930, 948, 1342, 1576, 2516, 2614, 5928));
 
 // Proposers that reach different processes must not undo each other's views.
 TEST_P(BrokenLinksTest, ProposersReachAStableView) {

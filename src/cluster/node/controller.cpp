@@ -105,7 +105,7 @@ TimePoint Controller::poll(TimePoint now) {
               durability_->get_epochs().durable};
   }
   subscriptions_.publish_state(membership_.get_routing_view(), epochs, now);
-  return std::min(deadline, exit_.poll(now));
+  return std::min(deadline, exit_.poll(membership_.is_saving_stop(), now));
 }
 
 void Controller::handle_admin_message(const Message& message, TimePoint now) {
@@ -215,6 +215,7 @@ bool Controller::poll_command(RunningCommand& command, TimePoint now) {
 void Controller::handle_cluster_stopped(const ClusterStopped& stopped) {
   if (stopped.arbitrator == context_.incarnation && !exit_.is_started()) {
     spdlog::info("exiting after a clean stop of the cluster");
+    membership_.stop_voting();
     exit_.start_exit(/*is_cluster_stop=*/true);
   }
 }
@@ -227,6 +228,7 @@ void Controller::finish_cluster_stop() {
                             ClusterStopped{membership_.get_view()->arbitrator.incarnation});
   }
   if (phase == StopPhase::kExiting) {
+    membership_.stop_voting();
     exit_.start_exit(/*is_cluster_stop=*/true);
   }
 }

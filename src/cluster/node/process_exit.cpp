@@ -20,11 +20,14 @@ bool ProcessExit::handle_message(const Message& message) {
   return dispatch_message<CloseWitnessLogs>(message, [&](const auto&) { ++closed_worker_count_; });
 }
 
-TimePoint ProcessExit::poll(TimePoint now) {
+TimePoint ProcessExit::poll(bool is_saving_voter_state, TimePoint now) {
   if (!is_started_ || is_requested_) {
     return kNever;
   }
   deadline_ = std::min(deadline_, now + context_.config.durability.disk_timeout);
+  if (is_saving_voter_state && now < deadline_) {
+    return deadline_;
+  }
   if (closed_worker_count_ < context_.get_worker_count()) {
     if (now < deadline_) {
       return deadline_;

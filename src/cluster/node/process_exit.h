@@ -4,7 +4,7 @@
 
 namespace tessdb {
 
-// Ends the process once its witness logs are on disk, or after disk_timeout.
+// Ends the process once its witness logs and voter state are on disk, or after disk_timeout.
 class ProcessExit {
  public:
   explicit ProcessExit(const ActorContext& context) : context_(context) {}
@@ -14,7 +14,7 @@ class ProcessExit {
   [[nodiscard]] bool is_started() const { return is_started_; }
   // Returns true if `message` is a worker's confirmation.
   bool handle_message(const Message& message);
-  TimePoint poll(TimePoint now);
+  TimePoint poll(bool is_saving_voter_state, TimePoint now);
 
  private:
   ActorContext context_;

@@ -24,6 +24,23 @@ class RecoveryScenarioTest : public ScenarioTest {
     run_for(2s);
     ASSERT_FALSE(cluster_->is_complete(kB));
   }
+
+  void restart_after_stop_without_rack(std::uint16_t group_count) {
+    options_.shape.group_count = group_count;
+    start_cluster();
+    crash_nodes(first_side_);
+    for (int round = 0; round < 2; ++round) {
+      run_for(500ms);
+      Call write = commit_write();
+      ASSERT_EQ(to_string(cluster_->get_operator().run_command(kB, StopClusterCommand{}, 5s)),
+                "ok");
+      run_for(1s);
+      start_nodes(second_side_ + Nodes{kArbitratorId});
+      wait_until("the recovery", [&] { return get_monitor().is_serving(kB); });
+      run_for(500ms);
+      EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+    }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, RecoveryScenarioTest, testing::Values(2, 3),
                          testing::PrintToStringParamName());
@@ -110,6 +127,33 @@ TEST_P(RecoveryScenarioTest, OnlyGroupRecoversWithOneFailedDisk) {
     cluster_->end_faults();
     wait_until_healthy();
   }
+}
+
+TEST_P(RecoveryScenarioTest, OnlyGroupRecoversWithADiskThatIsStalledOrFailsFromTheStart) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  for (const bool is_stalled : {false, true}) {
+    Call write = commit_write({.is_durable = true});
+    cut_power(cluster_->list_processes());
+    stall_disks({kA}, is_stalled ? 8s : 0s);
+    get_disk(kA).get_conditions().is_failing = !is_stalled;
+    start_nodes(cluster_->list_processes());
+    wait_until(
+        "the recovery", [&] { return get_monitor().is_serving(kB); }, 7s);
+    run_for(500ms);
+    EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+    commit_write({.is_durable = true});
+    cluster_->end_faults();
+    wait_until_healthy();
+  }
+}
+
+TEST_P(RecoveryScenarioTest, StoppedGroupStartsWithoutTheNodeThatWasAlreadyDead) {
+  restart_after_stop_without_rack(1);
+}
+
+TEST_P(RecoveryScenarioTest, StoppedClusterStartsWithoutTheRackThatWasAlreadyDead) {
+  restart_after_stop_without_rack(2);
 }
 
 }  // namespace
