@@ -109,11 +109,11 @@ def create_kamailio_tables(server):
                       for name in ("standard", "auth_db", "usrloc")))
 
 
-def run_kamailio(server, port, log_path):
+def run_kamailio(server, port, log_path, *arguments):
     url = f"postgres://admin:{server.password or 'none'}@127.0.0.1:{server.port}/postgres"
     return run_server(["/usr/sbin/kamailio", "-DD", "-E", "-f", APPLICATIONS / "kamailio.cfg",
-                       "-Y", log_path.parent, "-A", f'DBURL="{url}"', "-A", f"PORT={port}"],
-                      log_path)
+                       "-Y", log_path.parent, "-A", f'DBURL="{url}"', "-A", f"PORT={port}",
+                       *arguments], log_path)
 
 
 def test_kamailio_deletes_a_backlog_of_expired_contacts(gateway, free_port, tmp_path):
@@ -121,7 +121,7 @@ def test_kamailio_deletes_a_backlog_of_expired_contacts(gateway, free_port, tmp_
     gateway.run_psql("COPY location (ruid, expires) FROM STDIN",
                      input="live\t2100-01-01\n" + "".join(
                          f"{index}\t2021-06-01\n" for index in range(33_000)))
-    with run_kamailio(gateway, free_port, tmp_path / "kamailio.log"):
+    with run_kamailio(gateway, free_port, tmp_path / "kamailio.log", "-A", "WITHOUT_BATCHES"):
         wait_until(lambda: gateway.run_psql("SELECT ruid FROM location LIMIT 2") == "live",
                    "the deletion of the expired contacts")
 

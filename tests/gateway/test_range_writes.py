@@ -86,3 +86,22 @@ def test_range_write_waits_for_row_locks(items, connect):
     assert time.monotonic() - start_time >= 1
     with pytest.raises(errors.SerializationFailure):
         owner.execute("UPDATE item SET amount = 2 WHERE id = 1; COMMIT")
+
+
+def test_waiting_range_write_deadlocks_no_row_locks(items, connect):
+    items.execute("CREATE TABLE account (id int PRIMARY KEY, balance int)")
+    items.execute("INSERT INTO account VALUES (1, 0)")
+    lock_account = "SELECT balance FROM account WHERE id = 1 FOR UPDATE"
+    lock_item = "SELECT amount FROM item WHERE id = {} FOR UPDATE"
+    commit = "UPDATE account SET balance = balance + 1 WHERE id = 1; COMMIT"
+    first, second = connect(), connect()
+    first.execute(f"BEGIN; {lock_account}")
+    second.execute(f"BEGIN; {lock_item.format(-1)}")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        write = executor.submit(items.execute, "UPDATE item SET amount = 1 WHERE kind = 1")
+        time.sleep(0.1)
+        second_commit = executor.submit(second.execute, f"{lock_account}; {commit}")
+        time.sleep(0.2)
+        first.execute(f"{lock_item.format(-2)}; {commit}")
+        second_commit.result()
+        assert write.result().rowcount == ROW_COUNT

@@ -170,7 +170,8 @@ bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<Footprint> key
   const auto [entry, is_new] = table_locks_.try_emplace(
       get_table_footprint(table), cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
   if (is_new) {
-    entry->second.acquire_locks({entry->first});
+    // A waiting range write may depend on a session that waits for this one's rows.
+    entry->second.acquire_locks({entry->first}, table_locks_.size() > 1);
   }
   return row_locks_.acquire_locks(std::move(keys));
 }
@@ -325,6 +326,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   RowLockSet range_locks(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_);
   for (const Footprint table : request.written_tables) {
     table_locks_.erase(table);
+    cluster_.row_locks.wait_for_current_holders(table, task_);
   }
   range_locks.acquire_locks(std::move(request.written_tables));
   RowLockSet commit_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);

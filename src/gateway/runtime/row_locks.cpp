@@ -28,7 +28,7 @@ void RowLockTable::Lock::grant_to(const HolderPointer& holder, Mode mode) {
 }
 
 bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task,
-                                HolderPointer& holder) {
+                                HolderPointer& holder, bool overtakes_waiters) {
   const auto renew_holder = [&] {
     const bool is_renewed = !holder || holder->is_revoked;
     if (is_renewed) {
@@ -46,6 +46,12 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task,
   }
   if (lock.waiters.empty() && lock.is_free(mode)) {
     lock.grant_to(holder, mode);
+    return true;
+  }
+  if (overtakes_waiters && lock.is_free(mode)) {
+    const TimePoint grant_time = lock.grant_time;  // The lease of the first waiter must still end.
+    lock.grant_to(holder, mode);
+    lock.grant_time = grant_time;
     return true;
   }
   const auto position = lock.waiters.insert(lock.waiters.end(), &task);
@@ -69,6 +75,28 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task,
     guard.unlock();
     task.wait_interruptibly(is_first ? lease_end : kNever);
     guard.lock();
+  }
+}
+
+void RowLockTable::wait_for_current_holders(std::uint64_t key, SessionTask& task) {
+  std::vector<std::weak_ptr<Holder>> holders;
+  {
+    Shard& shard = shards_[key % shards_.size()];
+    const std::lock_guard guard(shard.mutex);
+    if (const auto entry = shard.locks.find(key); entry != shard.locks.end()) {
+      holders.assign(entry->second.committers.begin(), entry->second.committers.end());
+    }
+  }
+  const TimePoint lease_end = read_clock() + kLockLease;
+  for (const std::weak_ptr<Holder>& reference : holders) {
+    for (HolderPointer holder; (holder = reference.lock()) && !holder->is_revoked;) {
+      if (read_clock() >= lease_end) {
+        holder->is_revoked = true;
+      } else {
+        holder = nullptr;
+        task.sleep_for(1ms);
+      }
+    }
   }
 }
 
@@ -104,13 +132,13 @@ RowLockSet::~RowLockSet() {
   }
 }
 
-bool RowLockSet::acquire_locks(std::vector<std::uint64_t> keys) {
+bool RowLockSet::acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_waiters) {
   const std::size_t previous_count = keys_.size();
   // A common order avoids deadlocks among single statements.
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   for (const std::uint64_t key : keys) {
-    if (table_.acquire_lock(key, mode_, task_, holder_)) {
+    if (table_.acquire_lock(key, mode_, task_, holder_, overtakes_waiters)) {
       keys_.push_back(key);
     }
   }

@@ -30,9 +30,14 @@ class RowLockTable {
   };
   using HolderPointer = std::shared_ptr<Holder>;
 
-  // Waits in arrival order. Returns false, without an effect, if `task` owns the lock already.
+  // Waits in arrival order, unless the lock is free and `overtakes_waiters`.
+  // Returns false, without an effect, if `task` owns the lock already.
   // Replaces `holder` if it is null or revoked. Throws 57014 if the statement is cancelled.
-  bool acquire_lock(std::uint64_t key, Mode mode, SessionTask& task, HolderPointer& holder);
+  bool acquire_lock(std::uint64_t key, Mode mode, SessionTask& task, HolderPointer& holder,
+                    bool overtakes_waiters);
+  // Waits, without delaying anyone, until those who hold `key` in Mode::kCommit now have released
+  // it. After kLockLease, they lose it.
+  void wait_for_current_holders(std::uint64_t key, SessionTask& task);
   void release_lock(std::uint64_t key, Mode mode, const SessionTask& task);
 
  private:
@@ -66,7 +71,7 @@ class RowLockSet {
   ~RowLockSet();
 
   // Returns true if one of the locks is new.
-  bool acquire_locks(std::vector<std::uint64_t> keys);
+  bool acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_waiters = false);
 
  private:
   RowLockTable& table_;
