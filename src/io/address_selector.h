@@ -17,6 +17,8 @@ class AddressSelector {
   // report: that of the address at which the peer was last found, or else a refusal (kNotFound)
   // only if every address has refused.
   std::optional<Status> record_failure(const Status& status);
+  // Makes the next attempt start with the first address again.
+  void forget_failures() { failed_addresses_.clear(); }
 
  private:
   AddressList addresses_;

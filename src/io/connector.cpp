@@ -10,6 +10,7 @@ namespace {
 constexpr int kAcceptsPerIteration = 16;
 constexpr Duration kAcceptPause = 100ms;
 constexpr Duration kMinBackoff = 1ms;
+constexpr Duration kMinSilentAttemptDuration = 50ms;
 // A rejection lasts until an operator acts, so it is retried less often.
 constexpr int kRejectionBackoffFactor = 10;
 constexpr std::size_t kHandshakeReadSize = 4 * kKiB;
@@ -64,6 +65,13 @@ void Connector::cancel_dial(Endpoint peer) {
   if (const auto iterator = dials_.find(peer); iterator != dials_.end()) {
     Dial& dial = iterator->second;
     if (dial.attempt != nullptr) {
+      // A caller that resets the link more often than connect_timeout must reach the next address.
+      const TimePoint start_time = dial.attempt->deadline - context_.settings.connect_timeout;
+      if (dial.attempt->stage == Stage::kOpening &&
+          context_.now - start_time >= kMinSilentAttemptDuration) {
+        address_selectors_[peer].record_failure(make_error(
+            ErrorCode::kDeadlineExceeded, "{} did not answer", to_string(dial.attempt->address)));
+      }
       close_attempt(*dial.attempt);
     }
     dial = {};
@@ -318,6 +326,9 @@ Status Connector::complete_attempt(Attempt& attempt, AuthenticatedPeer peer, Byt
   const Endpoint endpoint = attempt.dialed_peer.value_or(peer.identity.endpoint);
   std::unique_ptr<Connection> connection = remove_attempt(attempt);
   cancel_dial(endpoint);
+  if (!endpoint.is_client()) {
+    address_selectors_[endpoint].forget_failures();
+  }
   observer_.handle_connected(endpoint, std::move(peer), std::move(connection), frames);
   return {};
 }

@@ -6,6 +6,7 @@ import signal
 import socket
 import socketserver
 import threading
+import time
 import urllib.request
 
 import psutil
@@ -20,14 +21,16 @@ from harness.sql_servers import open_gateway
 class NamedNetwork(Network):
     """Gives each process a name, and all commands their own /etc/hosts."""
 
-    def __init__(self, hosts_path):
+    def __init__(self, hosts_path, base_network=None):
         self._hosts_path = hosts_path
+        self._base_network = base_network or Network()
 
     def get_address(self, host):
         return f"db{host}.test"
 
     def get_command_prefix(self, host):
-        return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
+        return [*self._base_network.get_command_prefix(host),
+                "unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
                 str(self._hosts_path)]
 
     def assign_addresses(self, process_ids):
@@ -179,4 +182,22 @@ def test_next_address_is_tried_after_a_refusal(create_cluster, tmp_path):
 
     cluster.kill_nodes(1)
     cluster.start_nodes(1)  # It listens on the first address, and finds its peers at the second.
+    cluster.wait_until_live()
+
+
+def test_node_rejoins_although_each_name_has_a_silent_address(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, partitionable=True, initialize=False,
+                            wait_timeout_seconds=30)
+    network, silent_address = cluster.network, "10.200.0.1"
+    run_program([*network.get_command_prefix(None), "ip", "route", "add", "blackhole",
+                 silent_address])
+    (tmp_path / "hosts").write_text("".join(
+        f"{address} db{node_id}.test\n" for node_id in cluster.process_ids
+        for address in (network.get_address(node_id), silent_address)))
+    cluster.network = NamedNetwork(tmp_path / "hosts", network)
+    initialize_cluster(cluster)
+    cluster.wait_until_healthy()
+    network.split([1], [0, 2], rejects=True)
+    time.sleep(2)
+    network.heal()
     cluster.wait_until_live()
