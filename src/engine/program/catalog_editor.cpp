@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/errors.h"
+#include "engine/program/import_log_table.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -40,7 +41,8 @@ class CatalogEditor {
     if (tables_.contains(change.schema.name)) {
       return make_error(ErrorCode::kAlreadyExists, "table '{}' already exists", change.schema.name);
     }
-    if (tables_.size() >= kMaxTableCount) {
+    if (change.schema.name != kImportLogTable &&
+        tables_.size() - tables_.count(kImportLogTable) >= kMaxTableCount) {
       return make_error(ErrorCode::kLimitExceeded, "the catalog has the maximum of {} tables",
                         kMaxTableCount);
     }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "engine/program/import_log_table.h"
 #include "engine/storage/test_database.h"
 
 namespace tessdb {
@@ -25,6 +26,20 @@ TEST(CatalogTest, RejectsInvalidSchemas) {
     TableSchema schema = make_account_schema();
     cases[index].first(schema);
     EXPECT_EQ(Catalog().apply_change(CreateTable{schema}).get_code(), cases[index].second) << index;
+  }
+}
+
+TEST(CatalogTest, ImportLogDoesNotCountTowardsTheTableLimit) {
+  for (const std::size_t log_index : {std::size_t{0}, kMaxTableCount}) {
+    Catalog catalog;
+    for (std::size_t index = 0; index <= kMaxTableCount; ++index) {
+      TableSchema schema = make_import_log_schema();
+      schema.name = index == log_index ? kImportLogTable : fmt::format("t{}", index);
+      const Result<Catalog> next = catalog.apply_change(CreateTable{schema});
+      ASSERT_TRUE(next.is_ok()) << index;
+      catalog = *next;
+    }
+    EXPECT_EQ(catalog.apply_change(CreateTable{make_account_schema()}).get_code(), kLimitExceeded);
   }
 }
 
