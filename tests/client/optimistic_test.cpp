@@ -311,5 +311,23 @@ TEST_F(OptimisticTest, OnlyADryRunMayDeferUniqueChecks) {
   EXPECT_THAT(client_->execute(insert), HasError(kInvalidArgument, "require a dry run"));
 }
 
+TEST_F(OptimisticTest, InsertsAfterASwapOfWhichItDependsOnOnlyOneHalf) {
+  insert_accounts(2);
+  ASSERT_THAT(client_->create_table({.name = "audit",
+                                     .columns = {{"id"}, {"code"}},
+                                     .primary_key = {"id"},
+                                     .unique_keys = {{"code", {"code"}}}}),
+              IsOk());
+  Program first = make_update({0}, "phone", make_phone(1));
+  first.insert("audit", {1}).set("code", 1);
+  Program last;
+  last.insert("audit", {2}).set("code", 2);
+  OptimisticTransaction transaction(*client_);
+  transaction.write(first);
+  transaction.write(make_update({1}, "phone", make_phone(0)));
+  EXPECT_THAT(transaction.execute(last), IsOk());
+  EXPECT_THAT(transaction.commit(), IsOk());
+}
+
 }  // namespace
 }  // namespace tessdb

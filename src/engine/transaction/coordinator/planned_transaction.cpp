@@ -9,7 +9,7 @@ namespace {
 // The copies of the request for the participants may take this many times the budget's bytes.
 constexpr std::size_t kRequestCopyFactor = 4;
 constexpr std::size_t kUnevenParallelStepCount = 2;
-constexpr std::size_t kMaxRetriedBindingCount = 1024;
+constexpr std::size_t kMinWideAccessCount = 64;
 
 // Returns true if `failure` may only mean that the results of a participant are missing. One that
 // fails returns those before its failure, but after an exceeded limit later rounds are not sent.
@@ -38,9 +38,9 @@ bool PlannedTransaction::begin_attempt() {
   }
   // Each participant binds all operations that it gets, and again after each wait for a lock. With
   // copies, the retries of many wide requests would take all the time of the workers.
-  const bool is_costly_retry =
-      get_retry_count() > 0 &&
-      plan_.count_operations() * plan_.get_participants().size() > kMaxRetriedBindingCount;
+  const bool is_costly_retry = get_retry_count() > 0 && plan_.get_participants().size() > 1 &&
+                               plan_.count_accesses() >= kMinWideAccessCount;
+  needs_retry_slot_ = is_costly_retry && get_fields().identity;
   if (exceeds_class(RequestClass::kSmall) || is_costly_retry) [[unlikely]] {
     plan_.split_request();
   }
@@ -52,12 +52,17 @@ bool PlannedTransaction::begin_attempt() {
 }
 
 bool PlannedTransaction::run_stage() {
+  if (std::exchange(needs_retry_slot_, false)) [[unlikely]] {
+    const Lock slot{kFirstRetrySlotKey + environment_.random() % kRetrySlotCount, true};
+    send_lock_step(std::min(primary_.id, plan_.get_participants().front()), {slot},
+                   StepKind::kPrepare, 1);
+    return has_lock_votes_ = true;
+  }
   if (has_mispredicted_ && find_home_lock_holder() == nullptr) [[unlikely]] {
     lock_home_keys(collect_locks(plan_.get_local_work(), true), get_step_kind(), 1);
-    is_locking_home_ = true;
-    return true;
+    return has_lock_votes_ = true;
   }
-  if (std::exchange(is_locking_home_, false)) [[unlikely]] {
+  if (std::exchange(has_lock_votes_, false)) [[unlikely]] {
     get_attempt().get_totals().results.clear();
   }
   if (send_next_operations()) {

@@ -42,7 +42,8 @@ class PlannedTransaction final : public RunningTransaction {
   bool has_merged_results_ = false;  // Of broadcast operations, in this attempt.
   IndexPrediction index_prediction_;
   bool has_mispredicted_ = false;  // Then each attempt first locks the home's keys.
-  bool is_locking_home_ = false;
+  bool needs_retry_slot_ = false;
+  bool has_lock_votes_ = false;  // The results of the attempt are those of send_lock_step.
 };
 
 }  // namespace tessdb

@@ -342,18 +342,23 @@ StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
           .budget = get_budget()};
 }
 
-void RunningTransaction::lock_home_keys(const LockList& locks, StepKind kind,
+void RunningTransaction::send_lock_step(PartitionId partition, const LockList& locks, StepKind kind,
                                         std::size_t parallel_step_count) {
   Buffer accesses;
   for (const Lock lock : locks) {
-    encode(accesses, RowAccess{.partition = primary_.id,
+    encode(accesses, RowAccess{.partition = partition,
                                .is_exclusive = lock.is_exclusive,
                                .read = {.table = kLockOnlyTableId, .key_hash = lock.key_hash}});
   }
-  StepRequest step = build_step(primary_.id, kind, parallel_step_count);
+  StepRequest step = build_step(partition, kind, parallel_step_count);
   step.returns_read_set = false;
   step.accesses = accesses.get_view();
   get_attempt().send_step(step);
+}
+
+void RunningTransaction::lock_home_keys(const LockList& locks, StepKind kind,
+                                        std::size_t parallel_step_count) {
+  send_lock_step(primary_.id, locks, kind, parallel_step_count);
   has_home_locks_ = true;
 }
 

@@ -121,8 +121,10 @@ class RunningTransaction {
   // `parallel_step_count` is the number of steps that are sent together with this one.
   [[nodiscard]] StepRequest build_step(PartitionId partition, StepKind kind,
                                        std::size_t parallel_step_count) const;
-  // Sends a step that locks the home's keys, so that no younger write changes their rows any more.
-  // Its vote adds FetchedRows without rows to the results.
+  // Sends a step that only takes `locks`. Its vote adds FetchedRows without rows to the results.
+  void send_lock_step(PartitionId partition, const LockList& locks, StepKind kind,
+                      std::size_t parallel_step_count);
+  // Likewise for the home's keys, so that no younger write changes their rows any more.
   void lock_home_keys(const LockList& locks, StepKind kind, std::size_t parallel_step_count);
   // Returns LocalWork::lock_holder.
   [[nodiscard]] const AttemptId* find_home_lock_holder() const {

@@ -42,6 +42,12 @@ Status TransactionPlan::bind_request(const PrimaryPartition& home) {
   return {};
 }
 
+std::size_t TransactionPlan::count_accesses() const {
+  std::size_t count = compiled_program_ ? compiled_program_->operations.size() : 0;
+  visit_encoded<ReadSetEntry>(request_.read_set, [&](const ReadSetEntry& /*entry*/) { ++count; });
+  return count;
+}
+
 LocalWork TransactionPlan::get_local_work() const {
   if (is_broadcast()) [[unlikely]] {
     return {home_};

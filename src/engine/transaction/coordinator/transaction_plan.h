@@ -30,9 +30,8 @@ class TransactionPlan {
   }
   [[nodiscard]] const BoundProgram& get_bound_program() const { return bound_program_; }
 
-  [[nodiscard]] std::size_t count_operations() const {
-    return compiled_program_ ? compiled_program_->operations.size() : 0;
-  }
+  // Returns the number of operations and read set entries.
+  [[nodiscard]] std::size_t count_accesses() const;
 
   // Returns the operations and validations that the coordinator evaluates itself.
   [[nodiscard]] LocalWork get_local_work() const;

@@ -25,7 +25,9 @@ WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
     }
   }
   std::vector<QueueEntry>& queue = queues_[key_hash].get_queue(waiter);
-  if (queue.size() * (waiter.excludes_others ? kLockingWaiterWeight : 1) >= max_queue_length_) {
+  if (queue.size() *
+          (waiter.excludes_others && key_hash < kFirstRetrySlotKey ? kLockingWaiterWeight : 1) >=
+      max_queue_length_) {
     if (queue.empty() || queue.back().age <= waiter.age) {
       return WaitResult::kQueueFull;
     }

@@ -14,6 +14,10 @@ namespace tessdb {
 
 // The key on which transactions wait for a catalog change, and a catalog change for prepares.
 inline constexpr std::uint64_t kCatalogKey = ~std::uint64_t{0};
+// A wide write that retries first locks one of these keys in its lowest partition. So only a few of
+// them abort each other at a time, and the others wait in age order, without other locks.
+inline constexpr std::uint64_t kRetrySlotCount = 4;
+inline constexpr std::uint64_t kFirstRetrySlotKey = kCatalogKey - kRetrySlotCount;
 
 struct LockWaiter {
   AttemptId attempt;
