@@ -46,13 +46,6 @@ class ClientCoreTest : public ClientCoreFixture {
     run_for();
     return *status.value();
   }
-
-  void recover_cluster(Epoch restart_epoch) {
-    view.restart_epochs.push_back(restart_epoch);
-    ++view.number.value;
-    epochs = {true, {2, 3}, {2, 1}};
-    notify_subscribers();
-  }
 };
 
 TEST_F(ClientCoreTest, SendsEachRequestToThePrimaryOfItsKey) {

@@ -106,7 +106,21 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     std::holds_alternative<AddUniqueKey>(start_) ? open_scan() : probe_index();
   }
 
+  // Returns false unless a cluster recovery may have undone a step of the build.
+  bool restart_after_recovery() {
+    if (components_.context.latest_epoch.generation <= first_epoch_.generation) {
+      return false;
+    }
+    finish_result_.reset();
+    continue_build({ErrorCode::kAborted, "cluster recoveries interrupted the build"},
+                   &IndexBuilder::start_build, &IndexBuilder::start_build);
+    return true;
+  }
+
   void report_concurrent_drop() {
+    if (restart_after_recovery()) {
+      return;
+    }
     callback_(TransactionResult(
         make_error(ErrorCode::kNotFound, "index '{}' was dropped while it was built", name_)));
   }
@@ -118,7 +132,8 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     client_.execute_async(program, {}, {}, [self = shared_from_this()](const auto& result) {
       if (result.get_code() == ErrorCode::kFailedPrecondition) {
         self->run_after_epoch(&IndexBuilder::probe_index);
-      } else {
+      } else if (result.get_code() != ErrorCode::kUnknownColumn ||
+                 !self->restart_after_recovery()) {
         self->continue_build(result.get_status(), &IndexBuilder::finish_build,
                              &IndexBuilder::probe_index);
       }
@@ -179,9 +194,8 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   // A cluster recovery can undo part of the backfill, so the key is ready only once all is durable.
   void confirm_backfill() {
-    if (last_epoch_.generation != first_epoch_.generation) {
-      return continue_build({ErrorCode::kAborted, "cluster recoveries interrupted the build"},
-                            &IndexBuilder::start_build, &IndexBuilder::start_build);
+    if (last_epoch_.generation != first_epoch_.generation && restart_after_recovery()) {
+      return;
     }
     client_.wait_until_durable_async(
         last_epoch_, [self = shared_from_this()](const Status& status) {
@@ -221,6 +235,9 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     change_schema(FinishIndex{table_, name_, *id_}, [self = shared_from_this()](
                                                         const TransactionResult& result) {
       const ErrorCode code = result.get_code();
+      if (code == ErrorCode::kNotFound && self->restart_after_recovery()) {
+        return;
+      }
       if (code == ErrorCode::kNotFound || code == ErrorCode::kUnknownTable) {
         return self->callback_(result);
       }
@@ -259,9 +276,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     if (id_) {
       return change_schema(DropIndex{table_, name_, id_},
                            [self = shared_from_this()](const TransactionResult& result) {
-                             result.get_code() == ErrorCode::kNotFound
-                                 ? self->check_other_finish(result.get_status())
-                                 : self->handle_drop_status(result.get_status());
+                             self->confirm_drop(result);
                            });
     }
     components_.catalog.fetch_catalog(
@@ -274,6 +289,24 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
           }
           self->id_ = index->id;
           self->drop_index();
+        });
+  }
+
+  // A cluster recovery could discard the drop, and keep the start of the build.
+  void confirm_drop(const TransactionResult& result) {
+    if (is_interruption(result.get_code()) || components_.context.is_closing()) {
+      return handle_drop_status(result.get_status());
+    }
+    client_.wait_until_durable_async(
+        result.get_epoch(),
+        [self = shared_from_this(), status = result.get_status()](const Status& durability) {
+          if (durability.get_code() == ErrorCode::kAborted) {
+            return self->drop_index();
+          }
+          if (durability.is_ok() && status.get_code() == ErrorCode::kNotFound) {
+            return self->check_other_finish(status);
+          }
+          self->handle_drop_status(durability.is_ok() ? status : durability);
         });
   }
 

@@ -36,9 +36,16 @@ class IndexBuilderTest : public ClientCoreFixture {
     }
   }
 
+  void make_epoch_durable() {
+    epochs.durable = epochs.announced;
+    run_for();
+    notify_subscribers();
+  }
+
   void fail_build() {
     refuse_scan();
     answer_schema_change();
+    make_epoch_durable();
     run_for();
     EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOutOfMemory));
   }
@@ -95,6 +102,7 @@ TEST_F(IndexBuilderTest, FailedBuildKeepsAKeyThatAnotherClientHasFinished) {
   change_schema(FinishIndex{"account", "key", list_key_ids().back()});
   refuse_scan();
   answer_schema_change();
+  make_epoch_durable();
   answer_schema_change();
   run_for();
   EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOk));
@@ -118,6 +126,38 @@ TEST_F(IndexBuilderTest, BuildDoesNotAdoptAnotherDefinitionOfTheSameName) {
   run_for();
   EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kNotFound));
   EXPECT_EQ(list_key_ids().size(), 2);
+}
+
+TEST_F(IndexBuilderTest, DropThatARecoveryDiscardsIsRepeated) {
+  start_build();
+  answer_schema_change();
+  refuse_scan();
+  const Catalog started = catalog;
+  answer_schema_change();
+  run_for();
+  ASSERT_TRUE(results_.empty());
+  catalog = started;
+  recover_cluster(epochs.durable);
+  answer_schema_change();
+  make_epoch_durable();
+  EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kOutOfMemory));
+  EXPECT_EQ(list_key_ids().size(), 1);
+}
+
+TEST_F(IndexBuilderTest, BuildStartsAgainIfARecoveryDiscardsItsStart) {
+  const Catalog initial = catalog;
+  client->create_index_async(
+      "account", {"key", {"balance"}},
+      [this](const TransactionResult& result) { results_.push_back(result); });
+  answer_schema_change();
+  const auto probe = take_send<ExecuteRequest>();
+  catalog = initial;
+  recover_cluster(epochs.durable);
+  refuse(probe, RefusalReason::kSchemaChanged, ErrorCode::kSchemaChanged);
+  make_epoch_durable();
+  answer_schema_change();
+  EXPECT_TRUE(results_.empty());
+  EXPECT_EQ((*catalog.find_table("account"))->indexes.size(), 1);
 }
 
 }  // namespace

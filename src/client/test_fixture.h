@@ -8,6 +8,13 @@ namespace tessdb {
 
 class ClientCoreFixture : public testing::Test, public ScriptedCluster {
  protected:
+  void recover_cluster(Epoch restart_epoch) {
+    view.restart_epochs.push_back(restart_epoch);
+    ++view.number.value;
+    epochs = {true, {2, 3}, {2, 1}};
+    notify_subscribers();
+  }
+
   // Gives each partition of a scan an empty page that is not its last, or `status`.
   void answer_page_requests(const Status& status = {}) {
     run_for();

@@ -1,7 +1,5 @@
 #include "engine/transaction/maintenance/scan_service.h"
 
-#include <numeric>
-
 #include "common/errors.h"
 #include "tessdb/limits.h"
 
