@@ -116,7 +116,6 @@ void Cluster::start_process(NodeId node) {
 }
 
 void Cluster::set_load(double rate) {
-  load_rate_ = rate;
   const auto interval = rate == 0 ? 0.0s : 1.0s * client_hosts_.size() / rate;
   for (const NodeId host : client_hosts_) {
     get_client(host).set_mean_interval(std::chrono::duration_cast<Duration>(interval));
@@ -160,6 +159,19 @@ void Cluster::require_durability(std::uint32_t generation) {
   }
 }
 
+void Cluster::record_split(const std::array<std::vector<NodeId>, 2>& sides, TimePoint start_time) {
+  history::Split split{start_time.time_since_epoch().count(),
+                       simulation_.get_time().time_since_epoch().count()};
+  for (std::size_t index = 0; index < sides.size(); ++index) {
+    for (const NodeId host : sides[index]) {
+      if (host >= kFirstClientHost) {
+        split.clients[index].insert(host.value - kFirstClientHost.value);
+      }
+    }
+  }
+  splits_.push_back(std::move(split));
+}
+
 void Cluster::end_faults() {
   Network& network = simulation_.get_network();
   network.get_conditions() = {};
@@ -192,15 +204,7 @@ Status Cluster::finish() {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
   TESSDB_RETURN_IF_ERROR(wait_until_healthy());
-  const ViewNumber view = monitor_.get_view().number;
-  Status status = run_final_checks();
-  if (status.get_code() != ErrorCode::kAborted && status.get_code() != ErrorCode::kUnavailable) {
-    return status;
-  }
-  // A view that was proposed during the faults interrupts a scan, and so does a delayed stop
-  // command. A wrong answer stays in the history, so the second attempt cannot hide it.
-  TESSDB_RETURN_IF_ERROR(wait_until_healthy());
-  return monitor_.get_view().number == view ? status : run_final_checks();
+  return run_final_checks();
 }
 
 Status Cluster::run_final_checks() {
@@ -280,22 +284,6 @@ void Cluster::wait_for_client(const std::function<bool()>& condition) {
 }
 
 Status Cluster::write_all_keys() {
-  const auto count_refusals = [&] {
-    return simulation_.sum_counters()["log_memory_refusals_total"];
-  };
-  const std::int64_t refusal_count = count_refusals();
-  Status status = try_write_all_keys();
-  if (!status.is_ok() && count_refusals() > refusal_count &&
-      options_.config.replication.catch_up_log_bytes < kMiB) {
-    const double rate = load_rate_;
-    set_load(0);
-    status = try_write_all_keys();
-    set_load(rate);
-  }
-  return status;
-}
-
-Status Cluster::try_write_all_keys() {
   const NodeId verifier = add_client(kVerifierOptions);
   std::vector<history::Step> steps;
   for (history::Key key = history::kReferenceKey; key < get_key_count(); ++key) {
@@ -357,6 +345,28 @@ Status Cluster::check_replicas(NodeId verifier) {
   return {};
 }
 
+// The margin covers slow clocks, and the epochs for which nodes accept writes without the leader.
+Status Cluster::check_lost_commits() const {
+  const DurabilitySettings& settings = options_.config.durability;
+  const std::uint64_t max_epoch_count = settings.max_durable_lag / settings.epoch_interval + 8;
+  std::map<std::uint32_t, std::set<std::int64_t>> intervals_by_generation;
+  for (const history::Operation& operation : history_.operations) {
+    if (operation.completion == history::Completion::kSucceeded && !operation.writes.empty() &&
+        is_epoch_lost(monitor_.get_view().restart_epochs, operation.epoch)) {
+      intervals_by_generation[operation.epoch.generation].insert(Duration(operation.end_time) /
+                                                                 (settings.epoch_interval * 5 / 4));
+    }
+  }
+  for (const auto& [generation, intervals] : intervals_by_generation) {
+    if (intervals.size() > max_epoch_count) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "generation {} lost the commits of {} epoch intervals; expected at most {}",
+                        generation, intervals.size(), max_epoch_count);
+    }
+  }
+  return {};
+}
+
 Status Cluster::check_history(NodeId verifier) {
   const auto wait_until = [&](const std::function<bool()>& condition) {
     get_client(verifier);
@@ -365,13 +375,15 @@ Status Cluster::check_history(NodeId verifier) {
   TESSDB_RETURN_IF_ERROR(history::collect_final_state(
       get_client(verifier).get_recording_client(), wait_until,
       [&] { return monitor_.get_view().number.value; }, get_key_count(), history_));
+  TESSDB_RETURN_IF_ERROR(check_lost_commits());
   // The monitor has checked that each recovery had a cause.
-  const history::CheckOptions check_options{
+  history::CheckOptions check_options{
       .allows_lost_epochs = monitor_.get_view().get_generation() > 1,
       .retained_epoch_count = has_short_outcome_retention()
                                   ? std::optional(options_.config.transaction.outcome_retention /
                                                   options_.config.durability.epoch_interval)
                                   : std::nullopt};
+  check_options.splits = splits_;
   const std::vector<history::Violation> violations =
       history::check_history(history_, check_options);
   return violations.empty()

@@ -70,11 +70,12 @@ class Cluster {
   Status wait_until_healthy(Duration timeout = 30s);
 
   // Requires a new client to commit one durable transaction that locks every key and partition.
-  // If the load exceeds a shrunk `catch_up_log_bytes`, a second attempt runs without the load.
   Status write_all_keys();
 
   // Makes the final check require that the commits acknowledged so far in `generation` survive.
   void require_durability(std::uint32_t generation);
+  // Makes the final check allow only one of `sides` to commit, from `start_time` until now.
+  void record_split(const std::array<std::vector<NodeId>, 2>& sides, TimePoint start_time);
   // Heals the network, repairs disks, resumes threads and starts the stopped processes.
   void end_faults();
   // Ends the faults and the load. Then checks that the cluster recovers, that no lock remains, that
@@ -94,7 +95,7 @@ class Cluster {
   Status run_final_checks();
   Status wait_until_quiescent();
   Status check_replicas(NodeId verifier);
-  Status try_write_all_keys();
+  [[nodiscard]] Status check_lost_commits() const;
   Status check_history(NodeId verifier);
 
   ClusterOptions options_;
@@ -105,7 +106,7 @@ class Cluster {
   OperatorClient operator_;
   std::vector<NodeId> client_hosts_;
   std::vector<NodeId> disabled_nodes_;
-  double load_rate_ = 0;
+  std::vector<history::Split> splits_;
   std::optional<ExpiryWorkload> expiry_workload_;
   std::optional<RangeWorkload> range_workload_;
 };

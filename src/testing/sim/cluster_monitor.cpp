@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/messages.h"
 #include "protocol/admin_messages.h"
 #include "protocol/local_messages.h"
 
@@ -16,9 +17,12 @@ std::size_t count_started_groups(const View& view) {
 ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation) {
   simulation.add_observer([this](const FrameEvent& event) {
     if ((get_family(event.frame.type) == MessageFamily::kLocal ||
-         event.frame.type == AdminRequest::kType) &&
+         event.frame.type == AdminRequest::kType || event.frame.type == ChosenView::kType) &&
         event.receiver.lane <= kFirstWorkerLane) {
       observe_frame(event);
+    } else if (const auto reply = event.decode_as<AdminReply>(); reply && !reply->status.is_ok()) {
+      std::erase_if(declared_nodes_,
+                    [&](const auto& entry) { return entry.second == reply->request_id; });
     } else if (get_family(event.frame.type) == MessageFamily::kReplication) {
       count_log_bytes(event);
     }
@@ -73,6 +77,8 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
   const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
   if (const auto install = event.decode_as<InstallView>()) {
     record_view(install->view);
+  } else if (const auto chosen = event.decode_as<ChosenView>()) {
+    chosen_views_.try_emplace(chosen->proposal.view.number, chosen->proposal.view);
   } else if (const auto serving = event.decode_as<ServingUpdate>()) {
     service_states_[member].is_serving = serving->is_serving;
   } else if (const auto report = event.decode_as<WorkerReport>()) {
@@ -94,8 +100,11 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
       }
     }
   } else if (const auto request = event.decode_as<AdminRequest>()) {
-    if (const auto* declaration = std::get_if<DeclareStoppedCommand>(&request->command)) {
-      declared_nodes_.insert(declaration->nodes.begin(), declaration->nodes.end());
+    if (const auto* declaration = std::get_if<DeclareStoppedCommand>(&request->command);
+        declaration != nullptr && !declaration->is_dry_run) {
+      for (const NodeId node : declaration->nodes) {
+        declared_nodes_.emplace(node, request->request_id);
+      }
     }
   } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
     service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
@@ -106,6 +115,10 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
 }
 
 void ClusterMonitor::record_view(const View& view) {
+  // The cause of a recovery may be in a view that was chosen, but that no worker has installed.
+  while (!chosen_views_.empty() && chosen_views_.begin()->first < view.number) {
+    record_view(chosen_views_.extract(chosen_views_.begin()).mapped());
+  }
   const auto [entry, is_new] = views_.try_emplace(view.number, view);
   if (entry->second != view) {
     report_violation(fmt::format("P5: two different views have number {}", view.number));
@@ -241,9 +254,8 @@ void ClusterMonitor::check_lost_nodes(const View& view) {
     return node != kArbitratorId && view.live_since[node.value] == view.number &&
            !view.get_group(node).is_promoting;
   };
-  for (std::set<NodeId>* nodes : {&unusable_nodes_, &declared_nodes_}) {
-    std::erase_if(*nodes, is_admitted);
-  }
+  std::erase_if(unusable_nodes_, is_admitted);
+  std::erase_if(declared_nodes_, [&](const auto& entry) { return is_admitted(entry.first); });
 }
 
 // The loss of an ack set must be the loss of the arbitrator, or of every node of some group that

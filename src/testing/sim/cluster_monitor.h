@@ -63,6 +63,7 @@ class ClusterMonitor {
 
   Simulation& simulation_;
   std::map<ViewNumber, View> views_;
+  std::map<ViewNumber, View> chosen_views_;  // Not yet added to `views_`.
   std::map<Member, ServiceState> service_states_;
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
   std::set<Member> replicas_;         // The processes that have been live in the latest generation.
@@ -71,7 +72,7 @@ class ClusterMonitor {
   std::map<std::size_t, std::set<std::vector<Member>>> live_sets_;
   // Since their last admission, these nodes were declared stopped, or have reported
   // that they cannot get the records that they lack.
-  std::set<NodeId> declared_nodes_;
+  std::map<NodeId, std::uint64_t> declared_nodes_;  // With the ID of a request that has not failed.
   std::set<NodeId> unusable_nodes_;
   std::set<GroupId> overflowed_groups_;
   std::map<GroupId, std::map<NodeId, std::size_t>> received_log_bytes_;  // While it has witnesses.

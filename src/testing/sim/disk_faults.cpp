@@ -1,11 +1,12 @@
 #include <spdlog/spdlog.h>
 
+#include "common/errors.h"
 #include "testing/sim/fault_injector.h"
 
 namespace tessdb::sim {
 
 bool FaultInjector::reserve_disk_damage(NodeId target) {
-  if (damaged_node_ &&
+  if (damaged_node_ && !has_undetected_damage_ &&
       (cluster_.is_retired(*damaged_node_) ||
        (simulation_.get_disk(*damaged_node_).get_conditions().failing_sync_count == 0 &&
         cluster_.is_complete(*damaged_node_)))) {
@@ -179,6 +180,37 @@ bool FaultInjector::corrupt_file(NodeId target) {
   }
   replace_disk(target, image);
   return true;
+}
+
+bool FaultInjector::corrupt_file_of_running_node(NodeId target) {
+  if (!simulation_.is_running(target) || !reserve_disk_damage(target)) {
+    return false;
+  }
+  has_undetected_damage_ = true;
+  Disk& disk = simulation_.get_disk(target);
+  const auto [name, content] = random_.draw_element(disk.get_image());
+  const std::size_t offset = content.find_last_not_of('\0', random_.draw_below(content.size() + 1));
+  if (offset == std::string::npos || random_.draw_bool(0.3)) {
+    spdlog::info("remove {}", name);
+    disk.remove_file(name);
+  } else {
+    spdlog::info("flip a bit of byte {} of {}", offset, name);
+    disk.overwrite_file(name, offset, std::string(1, static_cast<char>(content[offset] ^ 1)));
+  }
+  return true;
+}
+
+Status FaultInjector::check_service_with_bad_disk() {
+  TESSDB_RETURN_IF_ERROR(cluster_.wait_until_healthy());
+  const NodeId node = random_.draw_element(cluster_.list_processes());
+  if (cluster_.has_short_outcome_retention() || !reserve_disk_damage(node)) {
+    return {};
+  }
+  DiskConditions& conditions = simulation_.get_disk(node).get_conditions();
+  (random_.draw_bool() ? conditions.is_failing : conditions.is_full) = true;
+  spdlog::info("the disk of node {} stays {}", node, conditions.is_full ? "full" : "failed");
+  ++counters_["sim_bad_disk_checks_total"];
+  return cluster_.write_all_keys();
 }
 
 }  // namespace tessdb::sim

@@ -50,6 +50,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"damage", "roll_back_disk", 3, &FaultInjector::roll_back_disk},
       {"damage", "roll_back_last_disk", 2, &FaultInjector::roll_back_last_disk},
       {"damage", "corrupt_file", 3, &FaultInjector::corrupt_file},
+      {"damage", "corrupt_file_of_running_node", 2, &FaultInjector::corrupt_file_of_running_node},
       {"damage", "make_block_unreadable", 2, &FaultInjector::make_block_unreadable},
   };
   return types;

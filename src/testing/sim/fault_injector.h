@@ -30,6 +30,8 @@ class FaultInjector {
   std::vector<NodeId> stop_survivors();
   // Call it after end_faults. Erases the peers of `survivors`, which must then take over.
   Status check_takeover(const std::vector<NodeId>& survivors);
+  // Call it after end_faults. Requires the cluster to serve while one disk fails or is full.
+  Status check_service_with_bad_disk();
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
   void inject_faults(Duration duration, Duration mean_interval);
   // Ends the faults, and puts back a last replica's current disk if the cluster waits for it.
@@ -137,6 +139,7 @@ class FaultInjector {
   bool roll_back_last_disk(NodeId target);
   void restore_current_disk();
   bool corrupt_file(NodeId target);
+  bool corrupt_file_of_running_node(NodeId target);
   bool make_block_unreadable(NodeId target);
 
   Cluster& cluster_;
@@ -158,6 +161,7 @@ class FaultInjector {
   std::uint64_t partition_number_ = 0;
   TimePoint last_stall_end_time_;
   TimePoint rack_return_time_;
+  bool has_undetected_damage_ = false;  // `damaged_node_` may still report a complete disk.
   TimePoint duplication_end_time_;
   std::optional<RemovedDisk> removed_disk_;
   std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.

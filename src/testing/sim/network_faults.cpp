@@ -141,7 +141,9 @@ bool FaultInjector::split_network_until_refusal(NodeId /*target*/) {
     }
   }
   network_.partition_hosts(sides[0], sides[1]);
+  const TimePoint start_time = simulation_.get_time();
   cluster_.run_for(history::CheckOptions{}.refusal_timeout);
+  cluster_.record_split(sides, start_time);
   const auto has_serving_node = [this](const std::vector<NodeId>& side) {
     return std::any_of(side.begin(), side.end(),
                        [&](NodeId node) { return monitor_.is_serving(node); });

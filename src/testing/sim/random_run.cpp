@@ -230,6 +230,12 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
                        status.get_message()),
             {}};
   }
+  if (const Status status = seed % 8 == 2 && fault_classes == list_fault_classes()
+                                ? injector.check_service_with_bad_disk()
+                                : Status();
+      !status.is_ok()) {
+    return {make_error(status.get_code(), "with one bad disk: {}", status.get_message()), {}};
+  }
   RunResult result{cluster.finish(), collect_counters(cluster)};
   result.counters.insert(injector.get_counters().begin(), injector.get_counters().end());
   return result;

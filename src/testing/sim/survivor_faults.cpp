@@ -14,12 +14,7 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
   const int count = random_.draw_between(2, 4);
   std::vector<std::function<void()>> faults = {
       [&] { run_with_paused_nodes(cluster_, nodes, duration); },
-      [&] {
-        run_with_isolated_nodes(cluster_, nodes, duration);
-        if (count_started_groups(monitor_.get_view()) == 1) {
-          rack_return_time_ = simulation_.get_time();  // The node is a rack.
-        }
-      },
+      [&] { run_with_isolated_nodes(cluster_, nodes, duration); },
       [&] { run_with_stalled_disk(cluster_, node, duration); },
       [&] { run_with_throttled_node(cluster_, node, duration); },
       [&] { pause_repeatedly(cluster_, node, count, duration / 4, draw_fault_duration()); },
@@ -55,26 +50,8 @@ Status FaultInjector::check_service_without_peers(std::vector<NodeId> survivors)
     crash_peers(survivor);
   }
   ++counters_["sim_survival_checks_total"];
-  // Requests fail while no node serves, and a healed connection may wait for a retransmission.
-  if (rack_return_time_ > TimePoint()) {
-    cluster_.run_for(std::max(rack_return_time_ - simulation_.get_time(), Duration{}));
-    std::ignore = cluster_.run_until(
-        [&] {
-          return std::ranges::equal(list_live_nodes(monitor_.get_view()), survivors, {},
-                                    &Member::node);
-        },
-        2s);
-  }
+  cluster_.run_for(std::max(rack_return_time_ - simulation_.get_time(), Duration{}));
   Status status = cluster_.write_all_keys();
-  // A group is offline while a slow processor applies a long log.
-  const auto is_applying_log = [&](NodeId node) {
-    return simulation_.get_service_time(node).per_frame >= 8us &&
-           monitor_.get_view().get_group(node).is_offline();
-  };
-  if (!status.is_ok() && std::ranges::any_of(survivors, is_applying_log) &&
-      cluster_.run_until([&] { return std::ranges::none_of(survivors, is_applying_log); }, 10s)) {
-    status = cluster_.write_all_keys();
-  }
   // The last records before the crash may have exceeded the limit.
   const auto is_unavailable = [&](NodeId node) {
     const GroupView& group = monitor_.get_view().get_group(node);
