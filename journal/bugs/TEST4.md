@@ -3,7 +3,7 @@
 - **Found by:** the tester of the test suite (a model).
 - **Symptom:** the needless recovery of MEMB3 passed the simulator.
 - **Fix:** a crashed node counts in the check of ack sets. A recovery is a violation while each witness set has a running member
-  and some node has not reported an unusable disk. One-group clusters get the fault "crash, return, then the peers die". Not done:
-  the monitor does not count a restarted witness's files as its log.
+  and some node has not reported an unusable disk. One-group clusters get the fault "crash, return, then the peers die".
+  The monitor does not count a restarted witness's files as its log, but the takeover check (TEST2) needs them.
 - **Cost:** none.
 - **Test:** `RackScenarioTest.OnlyLiveNodeRestartsAfterTheDrainOfItsPeers` failed under this check with the former planner.

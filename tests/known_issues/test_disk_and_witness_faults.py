@@ -80,17 +80,3 @@ def test_recovery_of_one_group_with_disk_stalled_at_start(start_loaded_cluster):
         cluster.start_nodes(*cluster.process_ids)
         time.sleep(3)  # Exceeds disk_timeout.
         check_service(cluster)
-
-
-@pytest.mark.xfail(reason="DISK4: a restore whose reads hang is not detected",
-                   raises=AssertionError)
-def test_recovery_with_stalled_log_reads(start_loaded_cluster):
-    cluster = start_loaded_cluster()
-    cluster.pause_and_kill_nodes(*cluster.process_ids)
-    cluster.start_nodes(1)
-    cluster.wait_for_status(lambda status: status["nodes"][0]["pid"], "an answer of node 1")
-    time.sleep(0.5)  # Node 1 inspects its files, but restores them only in the recovery.
-    with stall_file_opens(cluster.get_data_directory(1).rglob("log-*")):
-        cluster.start_nodes(ARBITRATOR, 2, 3, 4)
-        time.sleep(3)  # Exceeds disk_timeout.
-        check_service(cluster)

@@ -29,7 +29,8 @@ class FaultInjector {
   // Crashes one node of some groups, which then stay stopped during all faults.
   std::vector<NodeId> stop_survivors();
   // Call it after end_faults. Erases the peers of `survivors`, which must then take over.
-  Status check_takeover(const std::vector<NodeId>& survivors);
+  // With `awaits_backfill`, the witnesses first copy what they lost in the faults.
+  Status check_takeover(const std::vector<NodeId>& survivors, bool awaits_backfill);
   // Call it after end_faults. Requires the cluster to serve while one disk fails or is full.
   Status check_service_with_bad_disk();
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
@@ -77,6 +78,8 @@ class FaultInjector {
   std::vector<NodeId> crash_peers(NodeId node);  // Returns them.
   void restart_peers(NodeId node);
   Status check_service_without_peers(std::vector<NodeId> survivors);
+  // Requires the cluster to serve, or to name the nodes that it waits for.
+  Status check_wait_reason();
   bool reserve_disk_damage(NodeId target);
   void replace_disk(NodeId target, const DiskImage& image);
   void set_disk_flag(NodeId target, bool DiskConditions::*flag);
@@ -161,6 +164,7 @@ class FaultInjector {
   std::uint64_t partition_number_ = 0;
   TimePoint last_stall_end_time_;
   TimePoint rack_return_time_;
+  TimePoint last_backfill_time_;
   bool has_undetected_damage_ = false;  // `damaged_node_` may still report a complete disk.
   TimePoint duplication_end_time_;
   std::optional<RemovedDisk> removed_disk_;

@@ -37,6 +37,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--replicas", run.replica_count, "Nodes of each group")->check(CLI::Range(2, 3));
   app.add_option("--workers", run.worker_count, "Workers of each node")->check(CLI::Range(1, 8));
 
+  app.add_flag("--saturate", run.saturates_workers, "Give the workers 50 to 100 us for each frame");
   app.add_flag("--takeover", run.checks_takeover,
                "Keep some nodes stopped during the faults, and then erase their peers");
   app.add_option("--trace", run.trace_level, "Print events with their simulated times")

@@ -127,8 +127,9 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
 }
 
 // The slowest workers are overloaded by a burst of requests, but not by the steady load.
-void draw_service_times(Random& random, Cluster& cluster) {
-  const auto frame_time = random.draw_element<Duration>({0us, 2us, 8us, 20us});
+void draw_service_times(Random& random, Cluster& cluster, bool is_saturated) {
+  const Duration frame_time =
+      is_saturated ? 50us : random.draw_element<Duration>({0us, 2us, 8us, 20us});
   for (const NodeId node : cluster.list_processes()) {
     const Duration time = frame_time * random.draw_between(2, 4) / 2;
     cluster.get_simulation().set_service_time(
@@ -198,11 +199,12 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   if (const Status status = cluster.start(); !status.is_ok()) {
     return {make_error(status.get_code(), "the start failed: {}", status), {}};
   }
-  draw_service_times(random, cluster);
+  draw_service_times(random, cluster, options.saturates_workers);
   cluster.set_load(random.draw_element({50, 100, 200, 400}));
   // The stopped nodes must keep their disks and their partitions, and the whole log must fit.
-  const bool checks_takeover =
-      options.checks_takeover && cluster_options.config.replication.min_witness_log_bytes > kMiB;
+  const bool checks_takeover = (options.checks_takeover ||
+                                (seed % 8 == 5 && options.fault_classes == list_fault_classes())) &&
+                               cluster_options.config.replication.min_witness_log_bytes > kMiB;
   std::set<std::string> fault_classes = options.fault_classes;
   std::erase_if(fault_classes, [&](const std::string& name) {
     return checks_takeover && (name == "damage" || name == "placement");
@@ -224,7 +226,8 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   const int max_fault_count = random.draw_bool(0.03) ? 80 : 12;
   injector.inject_faults(mean_interval * random.draw_between(4, max_fault_count), mean_interval);
   injector.end_faults();
-  if (const Status status = checks_takeover ? injector.check_takeover(survivors) : Status();
+  if (const Status status =
+          checks_takeover ? injector.check_takeover(survivors, !options.checks_takeover) : Status();
       !status.is_ok()) {
     return {make_error(status.get_code(), "without the peers of the stopped nodes: {}",
                        status.get_message()),
@@ -253,6 +256,7 @@ std::string format_arguments(std::uint64_t seed, const RunOptions& options) {
       arguments += fmt::format(" --{} {}", name, count);
     }
   }
+  arguments += options.saturates_workers ? " --saturate" : "";
   return options.checks_takeover ? arguments + " --takeover" : arguments;
 }
 

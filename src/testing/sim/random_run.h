@@ -17,7 +17,8 @@ struct RunOptions {
   std::uint16_t replica_count = 0;
   std::uint16_t worker_count = 0;
   TraceLevel trace_level = TraceLevel::kNone;
-  bool checks_takeover = false;
+  bool checks_takeover = false;  // In every run, and without waiting for a backfill.
+  bool saturates_workers = false;
 };
 
 struct RunResult {

@@ -50,7 +50,16 @@ Status FaultInjector::check_service_without_peers(std::vector<NodeId> survivors)
     crash_peers(survivor);
   }
   ++counters_["sim_survival_checks_total"];
-  cluster_.run_for(std::max(rack_return_time_ - simulation_.get_time(), Duration{}));
+  // Requests fail while no node serves, which is the case if the peers die before the heal.
+  if (rack_return_time_ > simulation_.get_time()) {
+    cluster_.run_for(rack_return_time_ - simulation_.get_time());
+    std::ignore = cluster_.run_until(
+        [&] {
+          return std::ranges::equal(list_live_nodes(monitor_.get_view()), survivors, {},
+                                    &Member::node);
+        },
+        2s);
+  }
   Status status = cluster_.write_all_keys();
   // The last records before the crash may have exceeded the limit.
   const auto is_unavailable = [&](NodeId node) {

@@ -20,13 +20,36 @@ std::vector<NodeId> FaultInjector::stop_survivors() {
   return survivors;
 }
 
-Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
-  const bool is_serving = cluster_.write_all_keys().is_ok();
-  cluster_.set_disabled_nodes({});
-  if (!is_serving) {
-    return {};  // The cluster waits for the survivors. The final checks show that they end the
-                // wait.
+Status FaultInjector::check_wait_reason() {
+  const auto names_reason = [&](NodeId node) {
+    const std::optional<NodeStatus> status = cluster_.get_operator().fetch_status(node);
+    return status && status->is_blocked && !status->awaited_nodes.empty();
+  };
+  for (int attempt = 0; attempt < 10; ++attempt, cluster_.run_for(500ms)) {
+    if (!list_offline_groups(monitor_.get_view()).empty() ||
+        std::ranges::any_of(cluster_.list_processes(), names_reason) ||
+        cluster_.write_all_keys().is_ok()) {
+      return {};
+    }
   }
+  return {ErrorCode::kFailedPrecondition, "the cluster waits, and no process says for which nodes"};
+}
+
+Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors, bool awaits_backfill) {
+  if (!cluster_.write_all_keys().is_ok()) {
+    // The cluster waits for the survivors. The final checks show that they end the wait.
+    Status status = check_wait_reason();
+    cluster_.set_disabled_nodes({});
+    return status;
+  }
+  if (awaits_backfill) {
+    last_backfill_time_ = simulation_.get_time();
+    if (!cluster_.run_until([&] { return simulation_.get_time() > last_backfill_time_ + 1s; },
+                            30s)) {
+      return {ErrorCode::kUnavailable, "liveness: the witnesses did not finish their backfill"};
+    }
+  }
+  cluster_.set_disabled_nodes({});
   const std::uint32_t generation = monitor_.get_view().get_generation();
   for (const NodeId survivor : survivors) {
     for (const NodeId peer : crash_peers(survivor)) {

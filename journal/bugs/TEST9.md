@@ -1,0 +1,8 @@
+# TEST9: the simulator's workers are too fast to saturate
+
+- **Found by:** the reviewer of the tests (a model).
+- **Symptom:** DOC8 passed.
+- **Status:** open. With the former service times, 3 of 6,000 seeds did not become healthy within 30 s. All three had 50 to 100 us for
+  each frame. Saturated nodes were suspended as slow, in one seed in turn with their peer, and in two that cancelled the moves.
+  No fix has been tried, and the ordinary seeds keep the lower times.
+- **Test:** `tessdb_sim --saturate`, in `tests/known_issues/test_simulated_faults.py`.
