@@ -4,7 +4,7 @@
   below.
 - **Symptom:** in about 1 in 100,000 simulator runs, partition moves take over 30 s.
 - **Suspected cause:** transactions over 48 partitions leave the workers no time for copies, which are then cancelled.
-- **Status:** open. Not repeated in one run on real processes, and there is no test. Four nodes with 48 partitions shared
+- **Status:** open. Not repeated in one run on real processes. Four nodes with 48 partitions shared
   one core, and 64 clients each updated 150 rows in a loop (258 tx/s). Adding two nodes moved 16 partitions (14 MiB) in 7.5
-  s. No transaction failed, and no log mentions a cancellation. The simulator was not run.
+  s. No transaction failed, and no log mentions a cancellation. The simulator shows it with slower workers (TEST9).
 - **Build:** the figures are from c2b5e71, on a busy machine.

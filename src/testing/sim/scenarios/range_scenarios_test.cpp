@@ -1,7 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <ranges>
-
 #include "testing/sim/cluster.h"
 
 namespace tessdb::sim {
@@ -169,7 +167,7 @@ TEST_F(BroadcastScenarios, WriteAppliesOnceAcrossAFailover) {
   ASSERT_EQ(to_string(execute_program(program, {}).get_status()), "ok");
   const Duration run_time = cluster_.get_simulation().get_time() - start_time;
   std::int64_t increment_count = 1;
-  for (const NodeId node : cluster_.list_processes() | std::views::drop(1)) {
+  for (const NodeId node : cluster_.get_topology().list_members()) {
     for (const int percent : {55, 75, 90}) {
       get_client().execute_async(program, {}, {}, store_result_);
       cluster_.run_for(run_time * percent / 100);
