@@ -7,7 +7,7 @@
   the allocator returns freed memory at once.
 - **Twins:** it applies to the memory of every request. So the peaks that the tests with a small share assert (TEST27) no longer
   include a second of freed memory. Their limits are unchanged.
-- **Remaining:** [RES40](RES40.md).
+- **Remaining:** [RES40](RES40.md). Large requests have a reserve, but do not count toward the buffer budget, as TEST27 asked.
 - **Cost:** one more thread, and page faults for large buffers on a node near its share.
 - **Replaced attempt:** a check each second needed so much headroom that a small share never kept freed memory.
 - **Test:** the case `update_through_index` of `test_large_statements.py`. The case `large_request` of `test_large_requests.py`

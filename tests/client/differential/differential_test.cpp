@@ -291,11 +291,18 @@ class DifferentialTest : public testing::Test {
         run_program(draw_call(), false);
         expected = model_;
         for (const Call* statement : statements) {
-          const bool is_unchanged = replay_calls({statement}, expected);
-          if (!is_unchanged && !statement->result) {
-            return;  // A buffered write will fail the commit.
+          if (statement->result) {
+            is_serializable &= replay_calls({statement}, expected);
+            continue;
           }
-          is_serializable &= is_unchanged;
+          const ProgramOutcome outcome = statement->apply_to(expected);
+          if (outcome.code == ErrorCode::kDuplicateKey && statement != statements.back()) {
+            return;  // A later statement may remove the duplicate, which the model cannot hold.
+          }
+          if (!outcome.is_ok()) {
+            return require_condition(!transaction.commit().is_ok(),
+                                     "a buffered write fails; expected the commit to fail");
+          }
         }
       }
       Call& call = draw_call();
