@@ -6,8 +6,10 @@ namespace tessdb {
 
 bool SwitchGate::update_readiness(bool is_switch_planned, TimePoint now) {
   is_switch_planned_ = is_switch_planned;
+  // A timeout that a long scan explains does not delay the switch beyond the end of that scan.
   if (has_timed_out(now) &&
-      first_refusal_time_ + kRetryInterval / 2 < now - now.time_since_epoch() % kRetryInterval) {
+      (oldest_scan_time_ <= now - 2 * kSwitchTimeout ||
+       first_refusal_time_ + kRetryInterval / 2 < now - now.time_since_epoch() % kRetryInterval)) {
     first_refusal_time_ = kNever;
   }
   const bool is_ready = is_switch_planned && oldest_scan_time_ == kNever && !has_timed_out(now) &&
