@@ -50,6 +50,14 @@ TEST_P(ScenarioTest, NoStepIsLostWhenLinksOvertakeEachOther) {
     }
     return false;
   });
+  count_deliveries<CommitStatusRequest>([&](const FrameEvent&, const CommitStatusRequest& request) {
+    for (const OverduePrepare& prepare : request.prepares) {
+      if (prepare.attempt.initiator) {
+        requested_handoffs.push_back(prepare.attempt);
+      }
+    }
+    return false;
+  });
   const int& lost_handoff_count = count_deliveries<Resolution>([&](const FrameEvent&,
                                                                    const Resolution& resolution) {
     return !resolution.decision && std::ranges::count(requested_handoffs, resolution.attempt) > 0;
