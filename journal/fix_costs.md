@@ -35,3 +35,20 @@ Four alternating runs after one warm-up of each, with at most 0.2% steal time. N
 | CPU time of the whole run, s | 330, 326, 327, 324 | 333, 334, 333, 332 |
 
 The fixes cost 2% more CPU time. The highest rate, `charging` and SQL have not been measured.
+
+## HIST9
+
+Three alternating runs for each design, with at most 0.2% steal time and no error. The start is 4e489cc, the parent of the fix. The
+higher rates used `scripts/benchmark.sh --subscribers 1000000 --rate 1000000,2000000 --runs 1 --duration 3`.
+
+| Milliseconds | Without the fix | The leader's control thread replies (fab3908) | A worker of the leader replies |
+|---|---|---|---|
+| Median p99 without a fault | 1.35, 1.30, 1.28 | 2.50, 3.74, 3.42 | 1.22, 1.26, 1.23 |
+| Stall of a kill | 28, 20, 24 | 29, 30, 33 | 25, 33, 28 |
+| Stall of a 300 ms pause | 38, 38, 38 | 49, 41, 44 | 37, 41, 39 |
+| Worst p99 at 1,000,000 tx/s | 1.68, 1.60, 1.54 | | 2.46, 2.46, 1.99 |
+| Worst p99 at 2,000,000 tx/s | 2.51, 2.67, 2.24 | | 3.92, 3.04, 3.26 |
+
+The control thread was chosen first, to keep the probes off a busy worker. That guess was wrong, probably because it sleeps and
+must find a core among the polling workers. The last column includes the other fixes up to e2e868f. The kill hits the
+leader. By design, its failure now delays the writes of all other groups by 10 ms.

@@ -25,14 +25,16 @@ SplitGuard::SplitGuard(const ActorContext& context)
 void SplitGuard::install_view(const View& view, TimePoint now) {
   const std::vector<Member> own_ack_set = view.get_group(context_.self.node).get_ack_set();
   const auto is_own = [&](NodeId node) { return find_member(own_ack_set, node) != nullptr; };
+  const auto get_worker = [&](NodeId node) {
+    return get_worker_endpoint(node,
+                               context_.get_worker_index() % view.topology.get_worker_count(node));
+  };
   other_ack_sets_.clear();
   for (const GroupView& group : view.groups) {
     std::vector<Endpoint> workers;
     for (const Member member : group.get_ack_set()) {
       if (member.node != kArbitratorId) {
-        workers.push_back(get_worker_endpoint(
-            member.node,
-            context_.get_worker_index() % view.topology.get_worker_count(member.node)));
+        workers.push_back(get_worker(member.node));
       }
     }
     if (!is_own(view.leader) && !group.is_offline() && !group.primaries.empty() &&
@@ -40,7 +42,7 @@ void SplitGuard::install_view(const View& view, TimePoint now) {
       other_ack_sets_.push_back(std::move(workers));
     }
   }
-  if (std::exchange(leader_, view.leader) != view.leader) {
+  if (const Endpoint leader = get_worker(view.leader); std::exchange(leader_, leader) != leader) {
     is_leader_silent_ = false;
     link_reset_time_ = kNever;
   }
@@ -53,15 +55,15 @@ void SplitGuard::install_view(const View& view, TimePoint now) {
 }
 
 bool SplitGuard::handle_reply(Endpoint sender, const SplitProbeReply& reply) {
-  const bool is_from_leader = sender == get_control_endpoint(leader_);
-  if (is_from_leader) {
-    is_leader_silent_ = false;
+  const bool is_from_leader = sender == leader_;
+  is_leader_silent_ &= !is_from_leader;
+  if (sender.node == leader_.node) {
     link_reset_time_ = kNever;
   }
   if (reply.round != started_round_ || is_complete(reply.round)) {
     return false;
   }
-  if (sender.node != leader_) {
+  if (sender.node != leader_.node) {
     const auto has_sender = [&](const std::vector<Endpoint>& workers) {
       return std::ranges::count(workers, sender) > 0;
     };
@@ -84,7 +86,7 @@ TimePoint SplitGuard::poll(TimePoint now) {
     start_time_ = now;
     start_probing(now);
   } else if (now >= retry_time_) {
-    probe_leader(now);
+    probe_control_thread(now);
     probe_ack_sets();
     retry_time_ = now + context_.config.replication.retransmit_interval;
   }
@@ -93,16 +95,17 @@ TimePoint SplitGuard::poll(TimePoint now) {
 
 void SplitGuard::start_probing(TimePoint now) {
   silent_ack_sets_.clear();
-  probe_leader(now);
   if (is_leader_silent_) {
+    probe_control_thread(now);
     probe_ack_sets();
   }
+  context_.transport.send(leader_, SplitProbe{started_round_});
   retry_time_ = now + kLeaderReplyTimeout;
 }
 
 // After a partition, a new connection does not wait for TCP's retransmission backoff.
-void SplitGuard::probe_leader(TimePoint now) {
-  const Endpoint leader = get_control_endpoint(leader_);
+void SplitGuard::probe_control_thread(TimePoint now) {
+  const Endpoint leader = get_control_endpoint(leader_.node);
   const bool is_unreachable = now >= link_reset_time_;
   if (is_unreachable) {
     context_.transport.close_link(leader);

@@ -10,7 +10,7 @@ namespace tessdb {
 // Increases within one worker.
 using SplitRound = std::uint64_t;
 
-// Worker to the leader's control thread, or to a worker of another group.
+// Worker to a worker of another group, or to the leader's control thread.
 struct SplitProbe {
   static constexpr MessageType kType = make_message_type(MessageFamily::kMembership, 28);
   SplitRound round = 0;
@@ -57,11 +57,11 @@ class SplitGuard {
   using WorkerSets = std::vector<std::vector<Endpoint>>;
 
   void start_probing(TimePoint now);
-  void probe_leader(TimePoint now);
+  void probe_control_thread(TimePoint now);
   void probe_ack_sets();
 
   ActorContext context_;
-  NodeId leader_;
+  Endpoint leader_;             // One of its workers.
   WorkerSets other_ack_sets_;   // Those without a data node of the worker's own.
   WorkerSets silent_ack_sets_;  // Empty until this round probes them.
   SplitRound started_round_;

@@ -53,6 +53,8 @@ TEST_P(SplitGuardScenarioTest, OnlyOneSideCommitsWhereverTheArbitratorIs) {
 // Backups relay the handoff and its decision before either record is committed.
 TEST_P(SplitGuardScenarioTest, HandoffWithinTheOtherSideIsNotAcknowledged) {
   start_cluster();
+  cluster_->set_load(0);  // find_key would count its requests.
+  run_for(500ms);
   const history::Key peer_key = find_key(witnesses_.back());
   const std::vector<history::Step> steps = {
       {history::StepKind::kDebit, remote_key_, 1},
