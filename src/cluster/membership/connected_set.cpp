@@ -66,7 +66,10 @@ class ConnectedSetSelector {
     const NodeReport& report = *facts_.find_report(reporter);
     for (const Suspicion& suspicion : report.suspicions) {
       // To a node that loses packets, healthy peers are often silent for a moment.
-      if (report.has_lossy_link && suspicion.fault == Fault::kSilent) {
+      const bool is_lossy_peer =
+          !report.yields_to_peer &&
+          contains_member(view_.get_group(reporter.node).live, suspicion.suspect);
+      if (report.has_lossy_link && suspicion.fault == Fault::kSilent && !is_lossy_peer) {
         continue;
       }
       const NodeId node = suspicion.suspect.node;

@@ -541,5 +541,14 @@ TEST_F(SuspensionTest, PromotionAdmitsNoLearnerUntilTheTermHasStarted) {
   EXPECT_FALSE(facts_.get_view().groups[1].is_promoting);
 }
 
+TEST(ViewPlannerTest, SuspendsASilentPeerIfBothReplicasLosePackets) {
+  TestFacts facts(2, 2);
+  facts.silence_node(4, 3, Fault::kSilent);
+  facts.get_report(3).has_lossy_link = facts.get_report(3).yields_to_peer = true;
+  EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.get_report(3).yields_to_peer = false;
+  EXPECT_EQ(facts.change_view(), "1 2 | 3 s4 w1 w2");
+}
+
 }  // namespace
 }  // namespace tessdb
