@@ -7,5 +7,6 @@
   the remaining timeout has passed since.
 - **Twins:** none found. A view that takes longer than that third still aborts the scan; waiting the full 500 ms of a report
   would make it time out instead.
+- **Not built:** a scan that survives a switch. Its before images exist only at the old primary, so it would need their replication.
 - **Cost:** such a scan opens about 100 ms later while a switch is pending.
 - **Test:** `SwitchGateTest.ScanWithAShortTimeoutOpensInTimeButOnlyAfterTheReadinessHasEnded`.
