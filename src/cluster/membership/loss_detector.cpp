@@ -92,7 +92,10 @@ void LossDetector::record_late_reply(Path& path, TimePoint probe_time, Duration 
 void LossDetector::record_loss(Path& path, TimePoint probe_time, TimePoint now) {
   path.loss_time = now;
   path.lossless_reply_count = 0;
-  if (path.is_peer_lossy) {
+  const std::size_t healthy_peer_count = std::ranges::count_if(paths_, [&](const auto& entry) {
+    return !entry.second.is_peer_lossy && entry.second.reply_time > now - kLossSamplingDuration;
+  });
+  if (path.is_peer_lossy && healthy_peer_count >= kRequiredPeerCount) {
     return;
   }
   loss_time_ = now;
@@ -116,13 +119,20 @@ void LossDetector::record_loss(Path& path, TimePoint probe_time, TimePoint now) 
 void LossDetector::update_diagnosis(TimePoint now) {
   const TimePoint evidence_start =
       std::max(std::min(heal_time_, series_start_time_), now - settings_.max_readmission_delay);
-  const std::size_t lossy_path_count = std::ranges::count_if(paths_, [&](const auto& entry) {
-    const Path& path = entry.second;
+  std::size_t lossy_path_count = 0;
+  std::size_t lossy_sampled_count = 0;
+  for (const auto& [peer, path] : paths_) {
     const TimePoint series_time =
         path.series_loss_count == kSeriesLength ? path.series_loss_time : TimePoint::min();
-    return std::max({path.delaying_loss_time, std::ranges::min(path.separate_loss_times),
-                     series_time}) > evidence_start;
-  });
+    if (std::max({path.delaying_loss_time, std::ranges::min(path.separate_loss_times),
+                  series_time}) > evidence_start) {
+      lossy_path_count += path.is_peer_lossy ? 0 : 1;
+      lossy_sampled_count += std::ranges::count(sampled_peers_, peer);
+    }
+  }
+  // Diagnosed peers are sampled only for lack of others. If all paths have losses, as behind a
+  // shared switch, this link is no better than theirs, and none of them must yield to it.
+  lossy_path_count = std::max(lossy_path_count, lossy_sampled_count);
   if (lossy_path_count < std::min(kRequiredPeerCount, peer_count_)) {
     is_lossy_ = is_lossy_ && !are_sampled_paths_lossless(now);
   } else if (!std::exchange(is_lossy_, true)) {

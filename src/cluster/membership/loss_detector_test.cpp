@@ -27,7 +27,9 @@ class LossDetectorTest : public testing::Test {
     const TimePoint probe_time = now_;
     run_for(round_trip);
     lost_packet_counts_[peer] += has_loss ? 1 : 0;
-    detector_.record_reply(peer, {probe_time, lost_packet_counts_[peer]}, now_);
+    detector_.record_reply(
+        peer, {probe_time, lost_packet_counts_[peer], false, peer.value <= diagnosed_peer_count_},
+        now_);
   }
 
   // Each of the first `lossy_path_count` paths has one quickly repaired loss in 100 probes.
@@ -41,6 +43,7 @@ class LossDetectorTest : public testing::Test {
     }
   }
 
+  int diagnosed_peer_count_ = 0;
   std::map<NodeId, std::uint32_t> lost_packet_counts_;
   MembershipSettings settings_;
   LossDetector detector_{settings_, kPeers.size()};
@@ -102,6 +105,14 @@ TEST_F(LossDetectorTest, DelaysWithoutALossAreNoEvidence) {
 }
 
 TEST_F(LossDetectorTest, LossesWithoutADelayAreEvidenceOnThreePaths) {
+  for (const int lossy_path_count : {2, 3}) {
+    sample_peers(3s, lossy_path_count);
+    EXPECT_EQ(detector_.is_lossy(), lossy_path_count == 3);
+  }
+}
+
+TEST_F(LossDetectorTest, PathsToDiagnosedPeersCountOnlyIfNoPathIsLossless) {
+  diagnosed_peer_count_ = 2;
   for (const int lossy_path_count : {2, 3}) {
     sample_peers(3s, lossy_path_count);
     EXPECT_EQ(detector_.is_lossy(), lossy_path_count == 3);

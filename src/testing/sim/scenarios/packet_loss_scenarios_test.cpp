@@ -16,13 +16,19 @@ class PacketLossScenarioTest : public ScenarioTest {
       NodeId lossy_node, double loss_probability, Duration settling_time,
       DurationRange retransmission_delay = NetworkConditions().retransmission_delay) {
     start_cluster();
+    key_ = find_key(lossy_node);
     cluster_->set_load(50);
     get_network().get_conditions().lossy_host = lossy_node;
     get_network().get_conditions().loss_probability = loss_probability;
     get_network().get_conditions().retransmission_delay = retransmission_delay;
     run_for(settling_time);
     const ViewNumber view = get_view().number;
-    run_for(30s);
+    for (int count = 0; count < 300; ++count) {
+      Call write = start_write();
+      run_for(50ms);  // Half of a retransmission timeout.
+      EXPECT_EQ(write.completion, Completion::kSucceeded) << count;
+      run_for(50ms);
+    }
     EXPECT_EQ(get_view().number.value, view.value);
     for (const NodeId node : cluster_->list_processes()) {
       EXPECT_EQ(is_live(node), node != lossy_node) << node.value;
