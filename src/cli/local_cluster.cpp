@@ -14,6 +14,7 @@
 #include "config/config_file.h"
 #include "config/text_file.h"
 #include "security/credentials.h"
+#include "server/saved_view.h"
 
 namespace tessdb {
 namespace {
@@ -23,8 +24,6 @@ namespace fs = std::filesystem;
 // Exists from before cluster.toml is written until the cluster is initialized. So an interrupted
 // first start can be repeated, while a cluster that has lost its disks is never initialized again.
 constexpr std::string_view kInitPendingFile = "init_pending";
-// Its content after an initialization that has failed, as opposed to one that was interrupted.
-constexpr const char* kInitFailedText = "failed\n";
 
 std::string get_file_stem(NodeId id) {
   return id == kArbitratorId ? "arbitrator" : fmt::format("node{}", id);
@@ -106,19 +105,13 @@ Status write_config(const LocalClusterOptions& options, bool is_new) {
   return write_text_file(path, format_config(config));
 }
 
-// Returns true if the first start that wrote the file must be continued instead of begun again:
-// its processes run, or it was interrupted and may have formed the cluster.
-bool continues_first_start(const LocalClusterOptions& options) {
-  const fs::path path = get_local_config_path(options.directory);
-  const Result<ClusterConfig> config = load_config(path);
-  if (!config.is_ok()) {
-    return false;
-  }
-  const Result<std::string> marker = read_text_file(path.parent_path() / kInitPendingFile);
-  const bool has_failed = marker.is_ok() && *marker == kInitFailedText;
-  return std::ranges::any_of(config->processes, is_data_directory_locked,
-                             &ProcessConfig::data_directory) ||
-         (!has_failed && check_options_match(options, *config).is_ok());
+// Returns true if an unfinished first start has left a running process, or has formed the cluster.
+bool continues_first_start(const fs::path& config_path) {
+  const Result<ClusterConfig> config = load_config(config_path);
+  return config.is_ok() && std::ranges::any_of(config->processes, [](const ProcessConfig& process) {
+           return is_data_directory_locked(process.data_directory) ||
+                  read_saved_view(process.data_directory).has_value();
+         });
 }
 
 std::string read_last_line(const fs::path& path) {
@@ -358,17 +351,14 @@ Status start_local_cluster(const LocalClusterOptions& options, Duration timeout)
   const fs::path marker_path = config_path.parent_path() / kInitPendingFile;
   std::error_code error;
   const bool is_new = !fs::exists(config_path, error) || fs::exists(marker_path, error);
-  TESSDB_RETURN_IF_ERROR(write_config(options, is_new && !continues_first_start(options)));
+  TESSDB_RETURN_IF_ERROR(write_config(options, is_new && !continues_first_start(config_path)));
   TESSDB_ASSIGN_OR_RETURN(config, load_config(config_path));
   TESSDB_RETURN_IF_ERROR(generate_credentials(config).get_status());
 
   TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(config_path));
   Launcher launcher(config_path, session);
   if (is_new) {
-    if (Status result = launcher.initialize_cluster(timeout); !result.is_ok()) {
-      std::ofstream(marker_path) << kInitFailedText;
-      return result;
-    }
+    TESSDB_RETURN_IF_ERROR(launcher.initialize_cluster(timeout));
     fs::remove(marker_path);
     TESSDB_RETURN_IF_ERROR(sync_parent_directory(marker_path));
   }

@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/membership/voter_file.h"
 #include "common/process_start_time.h"
-#include "config/text_file.h"
 #include "protocol/admin_messages.h"
+#include "server/saved_view.h"
 
 namespace tessdb {
 namespace {
@@ -41,21 +40,6 @@ Result<UserMap> change_users(UserMap users, const UserChangeRequest& request) {
   return parse_users(format_users(users));
 }
 
-// Returns true if the directory belongs to a cluster whose users can change. Those of 0.1.0 cannot.
-bool has_replicated_users(const std::filesystem::path& data_directory) {
-  for (std::size_t index = 0; index < kVoterFileCount; ++index) {
-    const Result<std::string> contents =
-        read_text_file(data_directory / get_voter_file_name(index));
-    const Result<VoterRecord> record =
-        contents.is_ok() ? decode_voter_file(*contents) : contents.get_status();
-    if (record.is_ok() && record->state.chosen &&
-        record->state.chosen->view.active_version.value > 1) {
-      return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& settings,
@@ -64,7 +48,9 @@ Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& 
   if (users.directory.is_empty()) {
     TESSDB_ASSIGN_OR_RETURN(file_users, read_users_file(settings));
     users.file_users = file_users;
-    users.is_file_outdated = has_replicated_users(data_directory);
+    // The users of release 0.1.0 are always those of the file.
+    const std::optional<View> view = read_saved_view(data_directory);
+    users.is_file_outdated = view && view->active_version.value > 1;
   }
   if (users.is_file_outdated) {
     spdlog::warn(

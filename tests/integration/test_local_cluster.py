@@ -146,8 +146,11 @@ def test_start_restarts_only_missing_processes(local_cluster):
         True, True, False, True, True]
 
 
-def test_repeated_first_start_keeps_the_topology(local_cluster):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_repeated_first_start_keeps_the_topology(local_cluster, is_stopped):
     local_cluster.start("--nodes", 2)
+    if is_stopped:
+        local_cluster.stop()
     (local_cluster.directory / "init_pending").touch()  # As after Ctrl-C.
     result = local_cluster.start("--nodes", 4, "--timeout", 5, check=False)
     assert "--nodes is 4; expected 2" in result.stderr
