@@ -10,4 +10,5 @@
 - **Test:** `ScenarioTest.OneEndOfABrokenWorkerLinkBetweenGroupsIsSuspended` failed before the fix.
 - **A late suspension:** on a busy host it came after about 5 s, when all groups already refused writes. Two queries that a late
   control thread answered together showed one iteration count, which restarted the timeout. Such a reply now discounts one probe.
+  That needs a link on which these replies arrive, so it may not explain the observed delay, which did not repeat.
   On real processes the suspension came after 3.6 s, and after 3.7 s for large packets. `LateControlThreadsDoNotHideABrokenWorkerLink` tests it.

@@ -5,4 +5,7 @@
 - **Status:** open. With the former service times, 3 of 6,000 seeds did not become healthy within 30 s. All three had 50 to 100 us for
   each frame. Saturated nodes were suspended as slow, in one seed in turn with their peer, and in two that cancelled the moves.
   No fix has been tried, and the ordinary seeds keep the lower times.
+- **Related:** in 1 of 5,000 ordinary seeds, one group with slow workers witnessed for three others, and views alternated between it
+  and the arbitrator, each time with a new backfill. That run was ended after 5 minutes. A late write of the witness log
+  probably starts each change. Keeping the arbitrator until its backfill has ended may stop that, and has not been tried.
 - **Test:** `tessdb_sim --saturate`, in `tests/known_issues/test_simulated_faults.py`.

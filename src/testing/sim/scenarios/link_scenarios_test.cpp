@@ -5,11 +5,13 @@
 namespace tessdb::sim {
 namespace {
 
-void break_worker_link(Network& network, NodeId local, NodeId remote) {
-  network.set_interceptor([local, remote](const FrameEvent& event) {
+void break_worker_link(Network& network, NodeId local, NodeId remote,
+                       bool passes_control_frames = false) {
+  network.set_interceptor([=](const FrameEvent& event) {
     const bool is_broken =
         std::minmax(event.sender.node, event.receiver.node) == std::minmax(local, remote) &&
-        event.receiver.lane != kControlLane;
+        event.receiver.lane != kControlLane &&
+        !(passes_control_frames && event.sender.lane == kControlLane);
     return is_broken ? FrameAction::kHold : FrameAction::kDeliver;
   });
 }
@@ -32,7 +34,7 @@ TEST_P(ScenarioTest, LateControlThreadsDoNotHideABrokenWorkerLink) {
   options_.shape.group_count = 3;
   start_cluster();
   const NodeId remote = witnesses_.front();
-  break_worker_link(get_network(), kA, remote);
+  break_worker_link(get_network(), kA, remote, /*passes_control_frames=*/true);
   start_transfer();
   for (int count = 0; count < 9; ++count) {
     for (const NodeId node : {kA, remote}) {
