@@ -14,6 +14,8 @@
 - **Heavy loss:** timely replies, which separate the events, are rare at 30%, so the simulator needed up to 10.3 s. A series of
   three losses on a path now counts too. In 40 seeds, the diagnosis came within 3.9 s of the cluster's start.
 - **Limit:** requests stall until the diagnosis. With one group and 30% loss, they can also fail in the first second, as before.
+- **Repeated splits:** ten of 100 ms, 3 s apart, or of 300 ms, 1.3 s apart, are diagnosed as loss, as on 8b086cf.
 - **Cost:** one `getsockopt` for each heartbeat of a control thread, and 300 probes a second for 3 s after a loss or a split.
+  After a split of 24 nodes, that took 1.4 cores in all for about 4 s, on an `-O1` build.
 - **Test:** `NodeWithQuicklyRepairedLossesStaysOut`, which fails without the fix, and `LossDetectorTest`.
   `test_lossy_node_stays_out_until_its_link_is_good` has a case with 1% and two nodes, which 8b086cf can pass by chance.
