@@ -8,6 +8,7 @@
 
 #include "cli/placement_report.h"
 #include "cluster/membership/diagnostics.h"
+#include "cluster/membership/takeover_status.h"
 
 namespace tessdb {
 namespace {
@@ -49,6 +50,13 @@ Json describe_node(const ProcessConfig& process, const Topology& topology,
                           is_live_process(*status.find_view(), reply->process);
   node["complete_memory"] = is_current && reply->has_complete_memory;
   node["complete_disk"] = is_current && reply->has_complete_disk;
+  if (const View* view = status.find_view();
+      view != nullptr && view->topology.is_member(process.id) &&
+      find_member(view->get_group(process.id).live, process.id) == nullptr) {
+    const std::optional<bool> result =
+        can_replica_take_over(*view, process.id, status.list_answers());
+    node["can_take_over"] = result.has_value() ? Json(*result) : Json();
+  }
   node["draining"] = reply.is_ok() && reply->is_draining;
   if (status.get_state(process.id) == NodeState::kJoining && reply->copy_total_bytes > 0) {
     node["rejoin"] = {
@@ -164,6 +172,24 @@ std::string_view describe_service(const Json& report) {
   return has_answer ? "NOT SERVING" : "UNKNOWN: no data node answers";
 }
 
+std::string format_absent_nodes(const Json& report) {
+  std::string text;
+  for (const auto& [value, label] :
+       {std::pair{Json(true), "Absent nodes that can take over with their disks"},
+        {Json(false),
+         "Absent nodes that CANNOT take over, so their groups depend on the other nodes"},
+        {Json(), "Absent nodes that are not known to be able to take over"}}) {
+    std::vector<int> nodes;
+    for (const Json& node : report["nodes"]) {
+      if (node.contains("can_take_over") && node["can_take_over"] == value) {
+        nodes.push_back(node["id"]);
+      }
+    }
+    text += nodes.empty() ? "" : fmt::format("{}: {}\n", label, fmt::join(nodes, ", "));
+  }
+  return text.empty() ? text : "\n" + text;
+}
+
 std::string format_offline_groups(const Json& report) {
   std::string text;
   for (const Json& group : report["offline_groups"]) {
@@ -254,8 +280,8 @@ std::string format_status_report(const Json& report) {
                     format_cell(node, "/request_rate", 0), format_cell(node, "/latency_ms/p50", 2),
                     format_cell(node, "/latency_ms/p99", 2), format_note(node));
   }
-  return text + format_placement(report["placement"]) + format_offline_groups(report) +
-         format_wait(report["blocked"]);
+  return text + format_placement(report["placement"]) + format_absent_nodes(report) +
+         format_offline_groups(report) + format_wait(report["blocked"]);
 }
 
 }  // namespace tessdb

@@ -63,6 +63,11 @@ struct NodeStatus {
   // As read_process_start_time returns it. It tells whether `pid` is valid on the reader's host.
   std::optional<std::uint64_t> process_start_time;
   bool is_blocked = false;  // `reason` says why the cluster waits, even if it awaits no process.
+  // Whether the log of an absent node can reach the last commit; absent until it has restored it.
+  std::optional<bool> is_log_usable;
+  // For the groups that it witnesses: whether its log continues the disk of every replica. A group
+  // has no entry if that is unknown.
+  std::map<GroupId, bool> witness_log_completeness;
 };
 
 // To a data node. It answers with a ViewNotification, if its view is newer than `known_view`, and

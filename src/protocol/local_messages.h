@@ -92,6 +92,7 @@ struct WorkerReport {
   bool needs_witnesses = false;
   // The groups of which this witness lacks records that the disk of a replica may need.
   std::vector<GroupId> incomplete_groups;
+  std::vector<GroupId> unverified_groups;  // It does not know which records their disks need.
 
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
 };

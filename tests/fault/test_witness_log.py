@@ -25,6 +25,11 @@ def wait_for_spilled_log(cluster, byte_count):
                f"{byte_count} bytes of witness logs on disk")
 
 
+def wait_for_takeover_status(cluster, expected):
+    cluster.wait_for_status(lambda status: status["nodes"][0].get("can_take_over") is expected,
+                            f"can_take_over to be {expected}")
+
+
 @pytest.mark.parametrize("is_peer_killed", [False, True])
 def test_restarted_node_catches_up_from_the_files_of_later_witnesses(start_cluster, under_load,
                                                                      is_peer_killed):
@@ -52,6 +57,8 @@ def test_node_is_copied_after_the_witness_log_has_reached_its_limit(start_cluste
         with trial.pause_nodes(ABSENT_NODE):
             wait_until(lambda: cluster.sum_metric("witness_log_overflows_total") > 200,
                        "the overflow of the witness log")
+            wait_for_takeover_status(cluster, False)
+            assert "CANNOT take over" in cluster.run_command("status").stdout
         assert cluster.sum_metric("replication_copies_total") > 0
         trial.kill_nodes(PEER)
         trial.wait_for_failover([PEER])
@@ -77,6 +84,8 @@ def test_witness_log_has_the_size_of_the_data(start_cluster, is_arbitrator_first
         wait_until(lambda: "released the former witnesses of group 0"
                    in cluster.get_log_path(4).read_text(), "the backfill")
     cluster.wait_for_durable_epochs(5)
+    wait_for_takeover_status(cluster, True)
+    assert "can_take_over" not in cluster.get_status()["nodes"][1]
     cluster.kill_nodes(PEER)
     cluster.start_nodes(ABSENT_NODE)
     cluster.wait_for_status(lambda status: status["nodes"][0]["complete_memory"], "the takeover")

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/membership/diagnostics.h"
+#include "cluster/membership/takeover_status.h"
 #include "cluster/membership/view_metrics.h"
 
 namespace tessdb {
@@ -129,6 +130,7 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
                     .has_complete_memory = report.has_complete_memory && has_quorum(now),
                     .has_complete_disk = report.has_complete_disk && has_quorum(now),
                     .is_draining = intent_.is_draining};
+  fill_takeover_status(report.replication, status);
   if (replica_) {
     replica_->fill_status(status, now);
   }

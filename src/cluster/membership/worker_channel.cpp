@@ -59,6 +59,7 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
     merged.has_bad_witness_disk |= report.has_bad_witness_disk;
     std::ranges::copy(report.overflowed_groups, std::back_inserter(merged.overflowed_groups));
     std::ranges::copy(report.incomplete_groups, std::back_inserter(merged.incomplete_groups));
+    std::ranges::copy(report.unverified_groups, std::back_inserter(merged.unverified_groups));
     merged.needs_witnesses |= report.needs_witnesses;
     if (report.term != term) {
       continue;

@@ -287,8 +287,12 @@ void ReplicationService::add_witnesses_to_report(WorkerReport& report, TimePoint
       std::erase(report.restored_groups, std::pair(group, view.groups[group.value].term));
     }
     report.has_bad_witness_disk |= witness.get_log().has_bad_disk(now);
-    if (!witness.extends_every_disk() && std::ranges::count(report.incomplete_groups, group) == 0) {
-      report.incomplete_groups.push_back(group);
+    if (const std::optional<bool> is_complete = witness.extends_every_disk(); is_complete != true) {
+      std::vector<GroupId>& groups =
+          is_complete.has_value() ? report.incomplete_groups : report.unverified_groups;
+      if (std::ranges::count(groups, group) == 0) {
+        groups.push_back(group);
+      }
     }
     if (witness.has_overflowed() && std::ranges::count(report.overflowed_groups, group) == 0) {
       report.overflowed_groups.push_back(group);

@@ -163,6 +163,14 @@ void Witness::update_role() {
   }
 }
 
+std::optional<bool> Witness::extends_every_disk() const {
+  const Lsn common_lsn = context_.common_durable_lsns.at(partition_);
+  if (log_.is_started() && log_.get_base().lsn <= common_lsn) {
+    return true;
+  }
+  return common_lsn > 0 || has_overflowed() ? std::optional(false) : std::nullopt;
+}
+
 bool Witness::has_whole_log() const {
   return follower_ && !backfill_ && log_.get_tail().term >= witness_term_;
 }

@@ -35,10 +35,9 @@ class Witness {
 
   // Returns true if this log makes those of the former witnesses unnecessary.
   [[nodiscard]] bool has_whole_log() const;
-  // Returns true if this log is known to continue the disk of every replica.
-  [[nodiscard]] bool extends_every_disk() const {
-    return log_.is_started() && log_.get_base().lsn <= context_.common_durable_lsns.at(partition_);
-  }
+  // Returns whether this log continues the disk of every replica, or std::nullopt if no process
+  // has told it where those end.
+  [[nodiscard]] std::optional<bool> extends_every_disk() const;
   [[nodiscard]] bool has_overflowed() const {
     return is_listed_ && log_.get_archive().has_dropped_piece();
   }
