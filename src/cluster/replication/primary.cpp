@@ -271,12 +271,24 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
        base_timeout + std::min(4 * stream.get_ack_delay(), 2 * base_timeout)});
 }
 
+Duration Primary::estimate_queue_delay() const {
+  Duration delay{};
+  for (const auto& stream : streams_) {
+    if (const Member follower = stream->get_follower();
+        contains_member(group_.live, follower) || is_witness(follower)) {
+      delay = std::max(delay, stream->get_ack_delay());
+    }
+  }
+  return std::min(3 * delay, context_.actor.config.membership.control_timeout);
+}
+
 TimePoint Primary::check_required_learners(TimePoint now) {
   TimePoint deadline = kNever;
   for (RequiredLearner& learner : required_learners_) {
     const OutboundStream& stream = *find_stream(learner.member);
     learner.is_ready |= stream.get_acked_lsn() >= learner.ready_lsn;
-    deadline = std::min(deadline, stream.get_ack_deadline(learner.timeout));
+    deadline =
+        std::min(deadline, stream.get_ack_deadline(learner.timeout + estimate_queue_delay()));
   }
   if (now >= deadline && !std::exchange(needs_new_term_, true)) {
     context_.count_event("replication_learner_stalls_total",

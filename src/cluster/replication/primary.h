@@ -97,6 +97,8 @@ class Primary final : public PrimaryLog {
   // move, the preferred primary's return, a drain or a retirement.
   [[nodiscard]] bool is_switch_planned() const;
   void require_if_current(const OutboundStream& stream, TimePoint now);
+  // Returns how long a batch may wait on the link, judging by the ack set.
+  [[nodiscard]] Duration estimate_queue_delay() const;
   TimePoint check_required_learners(TimePoint now);
   // Call it before the required followers or their streams change.
   void end_relay();

@@ -586,6 +586,16 @@ TEST_P(WitnessLogScenarioTest, NodeThatLosesTheSourceOfItsCopyRestoresItsEarlier
   EXPECT_EQ(get_view().get_generation(), 1);
 }
 
+TEST_P(WitnessLogScenarioTest, LearnerMayBeAsSlowAsTheWitnesses) {
+  options_.config.replication.learner_timeout = 1ms;
+  start_cluster();
+  commit_transfer_without_a();
+  get_network().get_conditions().latency = {4ms, 4ms};
+  resume_nodes({kA});
+  wait_until("the return", [&] { return is_live(kA); });
+  EXPECT_EQ(get_counter("replication_learner_stalls_total"), 0);
+}
+
 TEST_P(WitnessLogScenarioTest, DelayedPieceIsNotRequestedAgain) {
   start_cluster();
   commit_transfer_without_a();
