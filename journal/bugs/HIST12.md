@@ -1,13 +1,16 @@
-# HIST12: the copy to a returning node saturates its peer
+# HIST12 = RES51: the copy to a returning node saturates its peer
 
 - **Found by:** the history tester (a model).
 - **Symptom:** about 9,000 of 72,000 requests failed as overloaded on links of 100 Mbit/s.
 - **Cause:** `CopyPacer` never went below `min_copy_bytes_per_second`.
 - **Fix:** a sender starts at 512 KiB/s, and reaches the minimum in 0.3 s. The rate halves, down to 128 KiB/s, while every commit
-  is ten budgets above its baseline. After 3 s near that rate it tolerates the latency, so that a copy ends under any load. The script
+  is ten budgets above its baseline. After 3 s near that rate it tolerates the latency, so that a copy ends under any load. One run of the script
   had no error, and a longest stall of 110 ms.
 - **Twins:** the peer still sends its log to two witnesses and the learner. A link without that headroom is overloaded without
   any copy (MEMB24).
 - **Cost:** each copy takes up to 0.3 s longer, and a rejoin over a busy link much longer.
 - **Tests:** `CopyPacerTest.SenderStartsSlowlyAndReachesTheMinimumSoon` and `RateFallsBelowTheMinimumWhileRequestsQueue`.
 - **Failed attempts:** without the slow start, floors of 1/256 and 1/1024 of the minimum left 4,605 to 8,349 errors. The second also caused OPS80.
+  Counting the age of an unfinished commit as latency left errors in 1 of 3 returns.
+- **Still open:** on a busy machine, the tester of this fix (a model) saw 1,495 to 3,758 errors in 5 of 15 returns, and none in 8 with a copy
+  of 256 KiB/s. Suspected: each probe beyond the link's capacity loses packets. `test_requests_succeed_during_copy_on_slow_link` is expected to fail.

@@ -1,4 +1,4 @@
-# RES15: an overload of the disks stops all writes for over 10 s
+# RES15 = RES52: an overload of the disks stops all writes for over 10 s
 
 - **Found by:** the tester of the limits (a model).
 - **Symptom:** with disks of 4 MB/s and 12 MB/s of offered rows, no write committed for 10 to 12 s at a time.
@@ -20,3 +20,6 @@
 - **Cost:** one addition for each log entry. In the first case 5,864 writes committed in 30 s, against 6,793 before, when the
   backlog in memory took the difference. The memory limit of `check_log_memory` is unchanged; it ends with each durable epoch.
 - **Test:** `DiskOverloadScenarioTest`, with a gap of 9.1 s when the limit is not reported, and `LogThrottleTest`.
+- **Still open:** writes have no limit until the first slow batch has ended. With disks of 0.5 MB/s and 12 MB/s offered, the tester of
+  this fix (a model) saw no commit for 18 s, against 10 s in one run before it. With syncs of 300 to 500 ms, the lower limit raised the longest latency
+  from 0.12 to 0.37 s. `test_commits_continue_on_overloaded_slow_disks` failed 2 of 6 runs, and is expected to fail.

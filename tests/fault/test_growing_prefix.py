@@ -37,7 +37,7 @@ def test_node_rejoins_while_prefix_grows(start_cluster):
         cluster.erase_disks(2)
         cluster.wait_for_durable_epochs(3)
         cluster.start_nodes(2)
-        deadline = time.monotonic() + 60  # The copy of the table's 1 MB takes 1 s.
+        deadline = time.monotonic() + 8  # The copy of the table's 1 MB takes 1 s.
         while cluster.get_status()["nodes"][1]["state"] != "live":
             assert time.monotonic() < deadline, cluster.run_command("status", check=False).stdout
             advance_queue(connection, next(batch_indexes))
