@@ -6,7 +6,9 @@
 - **Fix:** a record that the witnesses have not synced stays in the replicas' memory, and in the part of their log that a restore
   replays. The witnesses report their synced LSN to every live replica in each epoch. A checkpoint waits for it, and every restore
   beside an absent replica keeps the end of its replay for the backfill.
-- **Twins:** MEMB70 to MEMB73. A clean exit synced its tail before the earlier pieces, and now waits for them.
+- **Twins:** MEMB70 to MEMB73. A clean exit synced its tail before the earlier pieces, and now waits for them. A backup
+  that restored after a recovery kept no records, and could not replace a primary that stopped before the backfill
+  (`BackupSuppliesTheBackfillAfterARecovery`).
 - **Limit:** after a power loss, the records that the witnesses had not synced are only on the primary's disk until the backfill
   ends. That is the state which P2 describes: the group has one complete disk. Closing it would make the durable epoch of the whole
   cluster wait for the disk of each witness, so one stalled disk of the arbitrator would stop all writes.

@@ -53,9 +53,7 @@ void PartitionReplica::record_durable_epoch(Epoch durable) {
 
 void PartitionReplica::start_restore(RestoreTarget target) {
   log_.start_restore(context_.view, target,
-                     has_absent_peer() && target != RestoreTarget::kDeferredRestartEpoch
-                         ? context_.get_max_unsynced_bytes()
-                         : 0);
+                     has_absent_peer() ? context_.get_max_unsynced_bytes() : 0);
 }
 
 void PartitionReplica::update_counted_disks() {

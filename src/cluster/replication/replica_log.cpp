@@ -42,17 +42,27 @@ std::optional<Status> ReplicaLog::poll_restore() {
     content_ = Content::kComplete;
     is_ahead_of_restore_ = false;
     apply_records(commit_lsn_, false);
+    prepend_restored_records();
   } else if (result->is_ok()) {
     reset(**result, Content::kComplete);
-    if (std::optional<LogBuffer> records = store_->take_restored_records();
-        records && records->get_tail() == **result) {
-      buffer_ = *std::move(records);
-    }
+    prepend_restored_records();
     store_->set_applied_position(**result);
   } else {
     reset({}, Content::kEmpty);
   }
   return result->get_status();
+}
+
+void ReplicaLog::prepend_restored_records() {
+  std::optional<LogBuffer> records = store_->take_restored_records();
+  if (!records || records->get_tail() != buffer_.get_base()) {
+    return;
+  }
+  while (records->get_tail() != get_tail()) {
+    records->append_encoded(
+        buffer_.read(records->get_tail().lsn, get_tail().lsn, kUnlimitedBytes).bytes);
+  }
+  buffer_ = *std::move(records);
 }
 
 void ReplicaLog::continue_during_restore(LogPosition position) {

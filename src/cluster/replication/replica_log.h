@@ -94,6 +94,7 @@ class ReplicaLog {
   };
 
   void reset(LogPosition base, Content content);
+  void prepend_restored_records();
   void apply_records(Lsn last_lsn, bool is_revocable);
   void replay_earlier_generations(Lsn last_lsn);
   void commit_records(Lsn last_lsn);

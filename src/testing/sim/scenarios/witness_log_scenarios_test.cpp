@@ -837,6 +837,34 @@ TEST_P(ArbitratorLogScenarioTest, ReturnedRackIsCopiedAfterACrashOfTheArbitrator
   EXPECT_GT(get_counter("replication_copies_total"), 0);
 }
 
+using WitnessLogOfThreeScenarioTest = WitnessLogScenarioTest;
+INSTANTIATE_TEST_SUITE_P(Replicas, WitnessLogOfThreeScenarioTest, testing::Values(3),
+                         testing::PrintToStringParamName());
+
+TEST_P(WitnessLogOfThreeScenarioTest, BackupSuppliesTheBackfillAfterARecovery) {
+  options_.config.replication.retained_log_bytes = 1 * kMiB;
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(1s);
+  Nodes processes = cluster_->list_processes();
+  cut_power(processes);
+  intercept_frames<BackfillRequest>(FrameAction::kBreak, [](const FrameEvent& event, const auto&) {
+    return event.sender.node != event.receiver.node;
+  });
+  std::erase(processes, kA);
+  start_nodes(processes);
+  wait_until(
+      "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
+  run_for(1s);
+  crash_nodes({kB});
+  release_frames();
+  run_for(3s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  start_nodes({kA});
+  expect_takeover(write, 2);
+}
+
 class ArbitratorLogOfThreeScenarioTest : public ArbitratorLogScenarioTest {
  protected:
   void expect_takeover_after_restarts(bool erases_disks) {
