@@ -1,4 +1,4 @@
-"""MEMB24 (MEM12, MEM9, P9): a node that paused for 3 s returns while writes continue.
+"""MEMB24 (MEM12, MEM9, P9): a node that paused for 300 ms returns while writes continue.
 
 Trigger: 32 clients overwrite rows of 20 KB in one group without think time, on links of 100 Mbit/s.
 The control has 4 clients. Needs root for the network namespaces, and tc.
@@ -32,7 +32,7 @@ def reproduce(is_control: bool) -> Verdict:
                              daemon=True).start()
         time.sleep(2)
         deployment.pause_nodes(NODE)
-        time.sleep(3)
+        time.sleep(0.3)
         deployment.resume_nodes(NODE)
         time.sleep(1)
         if "suspended node 1" not in deployment.read_log(2):
