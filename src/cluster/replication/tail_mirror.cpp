@@ -28,6 +28,18 @@ std::string format_mirror_prefix(Incarnation incarnation) {
   return fmt::format("{:016x}.", incarnation.value);
 }
 
+// Returns false unless `records` are whole and continue `buffer`.
+bool try_append_records(ByteView records, LogBuffer& buffer) {
+  while (const std::optional<LogRecord> record = consume_log_record(records)) {
+    if (record->position.lsn != buffer.get_tail().lsn + 1 ||
+        record->position.term < buffer.get_tail().term) {
+      return false;
+    }
+    buffer.append(*record);
+  }
+  return records.empty();
+}
+
 }  // namespace
 
 TailMirror::TailMirror(const ReplicationContext& context, PartitionId partition,
@@ -137,12 +149,17 @@ Result<std::vector<MirroredPiece>> read_tail_mirror(FileSystem& shared_memory,
   LogBuffer buffer;
   buffer.reset(header.base);
   Lsn commit_lsn = header.base.lsn;
+  bool is_valid = header.base == header.last;
   // A batch that the crash has torn was not acknowledged.
   visit_encoded<MirroredBatch>(decoder.get_remainder(), [&](const MirroredBatch& batch) {
-    buffer.append_encoded(batch.records);
+    is_valid = is_valid && try_append_records(batch.records, buffer);
     header.view = batch.view;
     commit_lsn = batch.commit_lsn;
   });
+  if (!is_valid || commit_lsn > buffer.get_tail().lsn) {
+    spdlog::warn("discarding the malformed file {} in shared memory", name);
+    return std::vector<MirroredPiece>();
+  }
   std::vector<MirroredPiece> pieces = std::move(mirror.unsynced_pieces);
   const auto add_piece = [&](Lsn last_lsn, std::size_t target_bytes) {
     LogPiece piece = buffer.copy_records(header.last.lsn, last_lsn, target_bytes);

@@ -44,7 +44,7 @@ struct MirroredPiece {
 bool is_mirror_of(const std::string& name, Incarnation incarnation);
 
 // Returns the pieces that a clean exit of the file's writer would have stored; the last is the
-// tail. Returns none if the writer crashed while it created the file.
+// tail. Returns none if the file is malformed, or the writer crashed while it created it.
 Result<std::vector<MirroredPiece>> read_tail_mirror(FileSystem& shared_memory,
                                                     const std::string& name,
                                                     std::size_t piece_bytes);

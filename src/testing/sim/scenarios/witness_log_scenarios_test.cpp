@@ -818,6 +818,19 @@ TEST_P(ArbitratorLogScenarioTest, ArbitratorWithFullSharedMemoryProvesNoEndOfIts
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
+TEST_P(ArbitratorLogScenarioTest, MalformedSharedMemoryIsDiscarded) {
+  commit_without_rack(1);
+  crash_nodes({kArbitratorId});
+  Disk& shared_memory = get_disk(kArbitratorId).get_shared_memory();
+  const std::string records(64, 'x');
+  for (const auto& [name, contents] : shared_memory.get_image()) {
+    shared_memory.overwrite_file(name, contents.size(),
+                                 encode_to_string(get_view().number, Lsn{1}, records));
+  }
+  start_nodes({kArbitratorId});
+  wait_until("the removal of the files", [&] { return shared_memory.get_image().empty(); });
+}
+
 TEST_P(ArbitratorLogScenarioTest, SharedMemoryStaysSmallAndIsFreedWhenTheRackReturns) {
   commit_without_rack(2);
   const Disk& shared_memory = get_disk(kArbitratorId).get_shared_memory();
