@@ -12,3 +12,4 @@
   An arbitrator that is named while it is unreachable gets no absent voters, so its restart ends the wait. The view has one more field.
 - **Test:** `RackScenarioTest.CrashOfTheLastWitnessDoesNotLeaveTheCommitsOnOneRack` has the sequence of the seed. It,
   `ViewPlannerTest.NamesASilentArbitratorIfTheLastSafeWitnessStops` and `ViewInvariantsTest.HoldForRandomFacts` failed before the fix.
+  Since MEMB62, the drain in that scenario already names the arbitrator, so only the two unit tests reach the seed's last step.

@@ -1,4 +1,4 @@
-# DOC9: one broken link stops service while a rack is absent
+# DOC9 = MEMB100: one broken link stops service while a rack is absent
 
 - **Found by:** the developers (models), who recorded it in `docs/membership.md`. A tester (a model) ran the attempts below.
 - **Symptom:** the groups are nodes 1, 2 and nodes 3, 4. If nodes 2 and 4 are cut off and node 3 cannot reach the
