@@ -233,7 +233,8 @@ std::vector<NodeId> HeartbeatExchange::choose_sampled_peers(TimePoint now) const
 }
 
 // Members of the view take precedence. The supervisors watch for the return of an absent node that
-// refuses connections. A live one may run behind a firewall, so its suspicion must last.
+// refuses connections. A live one may run behind a firewall, so its suspicion must last. After its
+// suspension that holds for two rotations, until it has found the broken link by itself.
 void HeartbeatExchange::add_unanswered_peers(NodeSet& targets) const {
   const std::optional<View>& view = peers_.get_view();
   std::size_t added_count = 0;
@@ -243,7 +244,8 @@ void HeartbeatExchange::add_unanswered_peers(NodeSet& targets) const {
       if (added_count < kMaxUnansweredTargetCount && !targets[node.value] &&
           peer.unanswered_count > 0 &&
           (!peer.is_refusing || node == kArbitratorId ||
-           find_member(view->get_group(node).live, node) != nullptr) &&
+           find_member(view->get_group(node).live, node) != nullptr ||
+           (is_listed && std::cmp_less_equal(peer.unanswered_count, 2 * targets.size()))) &&
           (find_member(*view, node) != nullptr) == is_listed) {
         targets[node.value] = true;
         ++added_count;
