@@ -80,6 +80,14 @@ std::function<Status(ByteView)> make_paced_writer(OutputFile& file,
   };
 }
 
+// An index without uniqueness constrains no row, so a snapshot fits the indexes of any moment.
+std::string encode_without_indexes(std::vector<TableSchema> tables) {
+  for (TableSchema& table : tables) {
+    table.indexes.clear();
+  }
+  return encode_to_string(tables);
+}
+
 Status write_snapshot(Client& client, const std::vector<std::string>& table_names,
                       BackupWriter& writer, ProgressPrinter& progress) {
   TESSDB_ASSIGN_OR_RETURN(schema, select_tables(client, table_names));
@@ -96,7 +104,7 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
       opened.is_ok() ? read_sequences(client, tables)
                      : Result<std::vector<SequenceValue>>(opened.get_status());
   TESSDB_ASSIGN_OR_RETURN(later_schema, select_tables(client, table_names));
-  if (encode_to_string(later_schema.tables) != encode_to_string(tables) ||
+  if (encode_without_indexes(later_schema.tables) != encode_without_indexes(tables) ||
       later_schema.sequence_ids != schema.sequence_ids) {
     return {ErrorCode::kSchemaChanged, "the schema changed while the snapshot was opened"};
   }

@@ -6,6 +6,7 @@ import pytest
 
 from harness.bench import BackgroundLoad, load_workload, run_workload, verify_database
 from harness.programs import TESSDB, kill_program, run_program, start_program
+from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 
@@ -232,6 +233,17 @@ def test_backup_notices_a_restart_of_a_sequence(start_cluster, tmp_path):
     cluster.run_command("restore", tmp_path / "backup")
     numbers = import_numbered_row(cluster)
     assert len(numbers) == len(set(numbers))
+
+
+def test_change_of_an_index_does_not_restart_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "400ms"})
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE t (id int PRIMARY KEY, v int)", "CREATE INDEX by_v ON t (v)")
+        backup = start_and_pause_at_scan(cluster, "backup", tmp_path / "backup")
+        server.run_psql("DROP INDEX by_v")
+    backup.send_signal(signal.SIGCONT)
+    assert backup.wait() == 0
+    assert "restarting" not in (cluster.directory / "command.log").read_text()
 
 
 def test_restore_fails_if_a_table_is_dropped_after_its_comparison(start_cluster, tmp_path):
