@@ -9,4 +9,5 @@
 - **No fix without permanent witnesses (HIST10):** both replicas crash within the milliseconds in which the first witnesses backfill.
   In run 1 they acknowledged a write just before the first crash; in run 2 it was never sent. No other process, and no disk, differs.
 - **Cost:** none without that fault.
-- **Test:** `OfflineScenarioTest.GroupGoesOfflineAgainBeforeItsReturnIsDurable` and `RecoveryReturnsToTheEarlierSeal`.
+- **Test:** `OfflineScenarioTest.GroupGoesOfflineAgainBeforeItsReturnIsDurable` and `RecoveryReturnsToTheEarlierSeal`,
+  and `test_last_replica_stops_just_after_its_return` on real processes.

@@ -9,6 +9,7 @@
   While a replica restores its disk or applies the log, the seal says that too, and requests wait until their timeout.
 - **No fix for a silent replica:** in run 1 it is paused and resumes after 4 s; in run 2 its machine is destroyed. Until then all other
   processes see the same, and in run 2 requests must fail at once (MEM14). Earlier libraries always fail at once.
+  The test of this case in `tests/fault/test_late_takeover.py` is expected to fail.
 - **Cost:** if that replica is silent but does not run, the requests of the first 2 s fail at their end, not at once.
 - **Failed attempts:** the client used the suspended replicas of the sealed view, and then those of the view before it.
   Both list killed nodes, so requests waited although no replica ran, and the tests of offline groups failed.

@@ -11,6 +11,6 @@
   not reached the arbitrator, so all writes stopped after 5 s. The holder now also copies from a live replica
   (`GroupThatHasNeverReachedItsWitnessIsSealedFromItsReplica`).
 - **Not built:** a relay through a third process, with which that group would serve too. Node 1 cannot replace the arbitrator as
-  the witness, because the commits would be on one rack.
+  the witness, because the commits would be on one rack. `tests/known_issues/test_missing_relay.py` is expected to fail.
 - **Cost:** none.
 - **Test:** `RackScenarioTest.BrokenLinkWithoutTheRackTakesOnlyOneGroupOffline`, and `tests/fault/test_combined_faults.py`.
