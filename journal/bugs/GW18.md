@@ -8,5 +8,4 @@
   `--timeout`. The owner repeats a failed drop, and waits for its drops when it stops.
 - **Twins:** GW5 and GW22. The library can still read a staged table by its name, because the gateway does so through it.
 - **Cost:** each gateway confirms its schema twice a second. A staged table takes two more writes, and two a second while it exists.
-  The hidden table counts toward the limit of 1,024.
 - **Test:** `tests/gateway/test_staged_tables.py`, which fails with 0.3.0.

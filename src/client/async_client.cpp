@@ -5,7 +5,7 @@
 #include "client/optimistic_runner.h"
 #include "client/outcome_query.h"
 #include "common/errors.h"
-#include "engine/program/import_log_table.h"
+#include "engine/program/hidden_tables.h"
 #include "engine/program/program_check.h"
 #include "engine/program/sequences.h"
 #include "engine/program/staged_table_name.h"
@@ -44,7 +44,7 @@ Task make_schema_change_task(CatalogChange change, TransactionCallback callback)
 std::vector<TableSchema> list_schemas(const Catalog& catalog) {
   std::vector<TableSchema> schemas;
   for (const auto& [name, table] : catalog.get_tables()) {
-    if (name != kImportLogTable && name != kStagingLeaseTable) {
+    if (!is_hidden_table(name)) {
       schemas.push_back(table->schema);
     }
   }

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "common/errors.h"
-#include "engine/program/import_log_table.h"
+#include "engine/program/hidden_tables.h"
 #include "engine/program/padded_keys.h"
 #include "engine/program/sequences.h"
 #include "transfer/backup.h"
@@ -71,21 +71,26 @@ Status check_tables_kept(Client& client, const BackupManifest& manifest,
   return {};
 }
 
-// The commands of 0.3.0 save the import log like any table. Its records refer to the table IDs of
-// another cluster. Returns its index in the file, or the number of tables.
-std::size_t remove_import_log(BackupManifest& manifest) {
-  const auto index = std::ranges::find(manifest.tables, kImportLogTable, &TableSchema::name) -
-                     manifest.tables.begin();
-  if (index < std::ssize(manifest.tables)) {
-    manifest.tables.erase(manifest.tables.begin() + index);
-    manifest.digests.erase(manifest.digests.begin() + index);
+using TableIndexes = std::vector<std::optional<std::size_t>>;
+
+// The commands of 0.3.0 save hidden tables like any other. Their rows refer to the tables of
+// another cluster. Returns the remaining index of each table of the file.
+TableIndexes remove_hidden_tables(BackupManifest& manifest) {
+  TableIndexes indexes;
+  for (std::ptrdiff_t index = 0; index < std::ssize(manifest.tables);) {
+    if (is_hidden_table(manifest.tables[index].name)) {
+      manifest.tables.erase(manifest.tables.begin() + index);
+      manifest.digests.erase(manifest.digests.begin() + index);
+      indexes.emplace_back();
+    } else {
+      indexes.emplace_back(index++);
+    }
   }
-  return index;
+  return indexes;
 }
 
-// `tables` are those of the file without the one at `omitted_index`.
 Status load_rows(Client& client, const std::string& path, const std::vector<TableSchema>& tables,
-                 std::size_t omitted_index) {
+                 const TableIndexes& indexes) {
   std::deque<BulkLoader> loaders;
   for (const TableSchema& table : tables) {
     loaders.emplace_back(client, table);
@@ -93,9 +98,8 @@ Status load_rows(Client& client, const std::string& path, const std::vector<Tabl
   ProgressPrinter progress("restoring");
   const auto load_row = [&](std::uint32_t table_index, ByteView row) {
     progress.add_rows(1);
-    return table_index == omitted_index
-               ? Status()
-               : loaders.at(table_index - (table_index > omitted_index ? 1 : 0)).add_row(row, 0);
+    const std::optional<std::size_t> index = indexes.at(table_index);
+    return index ? loaders.at(*index).add_row(row, 0) : Status();
   };
   TESSDB_ASSIGN_OR_RETURN(file, InputFile::open(path));
   TESSDB_RETURN_IF_ERROR(read_backup(file, load_row).get_status());
@@ -167,7 +171,7 @@ Result<BackupManifest> restore_backup(Client& client, const std::string& path, b
                       "{} is a stream; expected a file, because it is read twice", path);
   }
   TESSDB_ASSIGN_OR_RETURN(manifest, verify_backup(path));
-  const std::size_t omitted_index = remove_import_log(manifest);
+  const TableIndexes indexes = remove_hidden_tables(manifest);
   TESSDB_RETURN_IF_ERROR(create_tables(client, manifest, is_resuming));
   TESSDB_ASSIGN_OR_RETURN(table_ids, fetch_table_ids(client, manifest));
   for (const SequenceValue& sequence : manifest.sequences) {
@@ -180,7 +184,7 @@ Result<BackupManifest> restore_backup(Client& client, const std::string& path, b
   for (TableSchema& table : tables) {
     table.name += kRestoringSuffix;
   }
-  TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables, omitted_index));
+  TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables, indexes));
   std::vector<std::string> trimmed_tables;
   TESSDB_RETURN_IF_ERROR(retry_interrupted_scan(
       [&] { return compare_with_cluster(client, tables, manifest.digests, trimmed_tables); }));

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from harness.bench import BackgroundLoad, load_workload, run_workload, verify_database
-from harness.programs import TESSDB, kill_program, run_program, start_program
+from harness.programs import PROJECT_DIRECTORY, TESSDB, kill_program, run_program, start_program
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -184,6 +184,12 @@ def test_backup_is_not_appended_to_a_file(shared_cluster, tmp_path):
                               *shared_cluster.make_command("backup", argument)], check=False)
         assert "cannot be appended" in result.stderr
     assert path.read_text() == "previous backup"
+
+
+def test_restore_omits_the_lease_table_of_a_backup_by_release_0_3_0(cluster):
+    path = PROJECT_DIRECTORY / "tests/transfer/staging_lease_by_0.3.0.backup"
+    assert cluster.run_json_command("restore", path)["row_counts"] == {"item": 1}
+    assert cluster.run_command("scan", "item").stdout == "id\n1\n"
 
 
 def create_numbered_table(cluster):

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/errors.h"
-#include "engine/program/import_log_table.h"
+#include "engine/program/hidden_tables.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -41,8 +41,9 @@ class CatalogEditor {
     if (tables_.contains(change.schema.name)) {
       return make_error(ErrorCode::kAlreadyExists, "table '{}' already exists", change.schema.name);
     }
-    if (change.schema.name != kImportLogTable &&
-        tables_.size() - tables_.count(kImportLogTable) >= kMaxTableCount) {
+    const std::size_t hidden_count = std::ranges::count_if(
+        kHiddenTables, [&](const char* name) { return tables_.contains(name); });
+    if (!is_hidden_table(change.schema.name) && tables_.size() - hidden_count >= kMaxTableCount) {
       return make_error(ErrorCode::kLimitExceeded, "the catalog has the maximum of {} tables",
                         kMaxTableCount);
     }

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "engine/program/import_log_table.h"
+#include "engine/program/hidden_tables.h"
 #include "engine/storage/test_database.h"
 
 namespace tessdb {
@@ -40,6 +40,9 @@ TEST(CatalogTest, ImportLogDoesNotCountTowardsTheTableLimit) {
       catalog = *next;
     }
     EXPECT_EQ(catalog.apply_change(CreateTable{make_account_schema()}).get_code(), kLimitExceeded);
+    TableSchema lease_schema = make_import_log_schema();
+    lease_schema.name = kStagingLeaseTable;
+    EXPECT_TRUE(catalog.apply_change(CreateTable{lease_schema}).is_ok());
   }
 }
 
