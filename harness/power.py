@@ -110,6 +110,7 @@ class PowerControl:
         for node_id in cluster.process_ids:
             self.disks[node_id] = LoopDisk(cluster.get_data_directory(node_id))
             cluster.cleanup.callback(self.disks[node_id].close)
+            cluster.cleanup.callback(cluster.erase_shared_memory, node_id)  # It needs the mount.
 
     def cut_power(self, *node_ids: int) -> None:
         """End the given processes, by default all, and discard their unsynced writes."""

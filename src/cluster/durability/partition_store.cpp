@@ -18,7 +18,7 @@ void PartitionStore::clear() {
   restorer_.cancel();
   checkpointer_.cancel();
   state_.clear();
-  is_state_complete_ = is_skipping_records_ = is_ahead_of_restore_ = false;
+  is_state_complete_ = is_skipping_records_ = has_log_gap_ = is_ahead_of_restore_ = false;
 }
 
 void PartitionStore::reset(const View& view) {
@@ -127,7 +127,7 @@ void PartitionStore::update_skipping() {
     next_entry_.entry.image = ImageId{generate_id()};
   } else if (!is_skipping_records_ && !is_disk_counted_ && is_state_complete_ &&
              channel_.is_overflowing()) {
-    is_skipping_records_ = true;
+    is_skipping_records_ = has_log_gap_ = true;
     checkpointer_.cancel();
     channel_.get_context()
         .metrics
@@ -168,6 +168,11 @@ void PartitionStore::handle_message(const Message& message, TimePoint now) {
   dispatch_message<EntrySynced>(message, [&](const EntrySynced& synced) {
     if (synced.image == next_entry_.entry.image) {
       synced_lsn_ = synced.last_lsn;
+    }
+  });
+  dispatch_message<CheckpointWritten>(message, [&](const CheckpointWritten& written) {
+    if (written.status.is_ok() && written.checkpoint.image == next_entry_.entry.image) {
+      has_log_gap_ = is_skipping_records_;
     }
   });
   dispatch_message<StartCheckpoint>(message, [&](const auto&) { start_checkpoint(now); });

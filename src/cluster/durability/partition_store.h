@@ -34,6 +34,7 @@ class PartitionStore final : public ReplicaStore {
   void append_copy_piece(ByteView piece) override;
   void finish_copy() override;
   [[nodiscard]] Lsn get_synced_lsn() const override { return synced_lsn_; }
+  [[nodiscard]] bool has_log_gap() const override { return has_log_gap_; }
   [[nodiscard]] bool is_backlogged() const override { return channel_.is_backlogged(); }
 
   // While the view lists the disk as bad, records that it cannot keep up with are skipped. A
@@ -70,6 +71,7 @@ class PartitionStore final : public ReplicaStore {
   bool is_state_complete_ = false;  // False before and during a restore or a copy.
   bool is_disk_counted_ = true;
   bool is_skipping_records_ = false;
+  bool has_log_gap_ = false;
   bool is_ahead_of_restore_ = false;
   LogPosition applied_;
   LogPosition committed_;

@@ -515,7 +515,7 @@ void PartitionReplica::add_to_report(WorkerReport& report) const {
   // A promoted node reports an unusable log instead, and stays listed for its other partitions.
   report.has_lost_data |=
       is_listed && !get_group().is_promoting && !log_.is_complete() && !is_restoring();
-  report.needs_witnesses |= needs_witnesses();
+  report.needs_witnesses |= needs_witnesses() || log_.has_disk_gap();
   report.log_state = std::max(report.log_state, get_log_state());
   if (primary_) {
     primary_->add_to_report(report);

@@ -61,6 +61,7 @@ class ReplicaLog {
   [[nodiscard]] Lsn get_checkpoint_lsn() const { return store_->get_checkpoint_lsn(); }
   void set_checkpoint_limit(Lsn lsn) { store_->set_checkpoint_limit(lsn); }
   [[nodiscard]] Lsn get_synced_lsn() const { return store_->get_synced_lsn(); }
+  [[nodiscard]] bool has_disk_gap() const { return store_->has_log_gap(); }
   [[nodiscard]] bool is_backlogged() const { return store_->is_backlogged(); }
 
   // Follower operations. Precondition: no uncommitted record is applied.

@@ -63,6 +63,8 @@ class ReplicaStore {
   virtual void finish_copy() = 0;
   // Returns the last appended record that the disk has synced.
   [[nodiscard]] virtual Lsn get_synced_lsn() const = 0;
+  // Returns true from the first skipped record until a checkpoint has replaced all of them.
+  [[nodiscard]] virtual bool has_log_gap() const { return false; }
   // Returns true while the disk's backlog requires a learner to receive no more data.
   [[nodiscard]] virtual bool is_backlogged() const = 0;
 };

@@ -528,6 +528,18 @@ TEST_P(WitnessLogScenarioTest, WitnessesOfAnExcludedDiskAreReleasedWhenItIsCompl
   expect_takeover_after_power_loss_of_a();
 }
 
+TEST_P(WitnessLogScenarioTest, WitnessesOfAnIncompleteDiskStayThroughAPause) {
+  options_.config.durability.disk_backlog_bytes = 1 * kKiB;
+  start_cluster();
+  stall_disks({kA}, 4s);
+  get_simulation().pause_thread({kA, kFirstCheckpointLane}, 10s);
+  run_for(6s);
+  pause_nodes({kB}, 500ms);
+  wait_until_removed({kB});
+  wait_until("the return", [&] { return is_live(kB); });
+  EXPECT_FALSE(list_witnesses().empty());
+}
+
 TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringACleanStopTakesOverAfterTheStart) {
   start_cluster();
   commit_transfer_without_a();
