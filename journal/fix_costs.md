@@ -52,3 +52,20 @@ higher rates used `scripts/benchmark.sh --subscribers 1000000 --rate 1000000,200
 The control thread was chosen first, to keep the probes off a busy worker. That guess was wrong, probably because it sleeps and
 must find a core among the polling workers. The last column includes the other fixes up to e2e868f. The kill hits the
 leader. By design, its failure now delays the writes of all other groups by 10 ms.
+
+## 427abda and e436d20
+
+Three alternating runs with at most 0.1% steal time and no error. The scenarios were `inject_no_fault:1 pause_node:1 kill_node:1
+pause_rack:1`, so the pause hit the leader. `charging` ran for 4 s with `scripts/benchmark.sh --workload charging --rate 250000`.
+
+| | 427abda | e436d20 |
+|---|---|---|
+| Median p99 without a fault, ms | 1.18, 1.15, 1.14 | 1.12, 1.17, 1.14 |
+| Stall of a 300 ms pause, ms | 37, 37, 38 | 40, 46, 38 |
+| Stall of a kill, ms | 19, 19, 17 | 20, 24, 26 |
+| Stall of a rack's pause, ms | 62, 64, 60 | 75, 73, 77 |
+| Median p99 of that scenario, ms | 0.69, 0.70, 0.69 | 0.99, 1.25, 1.10 |
+| Worst p99 of `charging`, ms | 1.58, 1.81, 1.78 | 2.56, 2.13, 2.46 |
+| CPU time of the whole run, s | 629, 621, 619 | 642, 644, 640 |
+
+The fixes cost 3.5% more CPU time. SQL has not been measured.
