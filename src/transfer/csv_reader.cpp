@@ -55,6 +55,7 @@ Result<char> detect_delimiter(ByteView header, std::uint64_t line) {
 
 std::optional<char> parse_delimiter_declaration(ByteView line) {
   line.remove_prefix(line.starts_with('"') ? 1 : 0);
+  line = line.substr(0, line.find_first_of("\r\n"));
   return line.starts_with(kDelimiterDeclaration) && line != kDelimiterDeclaration
              ? std::optional(line[kDelimiterDeclaration.size()])
              : std::nullopt;

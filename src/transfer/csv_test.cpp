@@ -39,6 +39,7 @@ TEST(CsvTest, SkipsTitlesAndAQuotedDelimiterLine) {
   for (const std::string_view text :
        {"Subscribers\nid,full_name,d\n1,a,\n", "Report, 2024; final\n\nid,full_name,d\n1,a,\n",
         "Subscribers;;\r\nExported;today;\r\n;;\r\nid;full_name;d\r\n1;a;\r\n",
+        "sep=\nid,full_name,d\n1,a,\n", "sep=\rid,full_name,d\r1,a,\r",
         "\"sep=;\"\nid;full_name;d\n1;a;\n"}) {
     const Result<ConvertedFile> file = convert_csv_text(text);
     ASSERT_TRUE(file.is_ok()) << text;
