@@ -104,7 +104,9 @@ def test_near_misses_of_rarer_input_forms_match_postgres(compare):
             "20240101T100000", "20240101T101112.5Z", "2024-01-01 1011+02", "20240101-05-01"]),
         *(f"timestamp '2000-01-01' + '{text}'::interval" for text in [
             "1m1m", "1 day 2 days", "01:00 02:00", "1h 02:00", "02:00 5", "1 day 02:00",
-            "1.5 s 3 ms", "1 s 3 ms"])]))
+            "1.5 s 3 ms", "1 s 3 ms", "1 week ago", "1 mon -2 days 02:00 ago", "ago", "5 ago",
+            "1 day agony", "5 02:00", "-5 02:00", "1.5 02:00", "1 day 5 02:00", "02:00 1.5 day",
+            "02:00 1.5 weeks", "1.5 day 02:00"])]))
 
 
 def test_rarer_input_forms_match_postgres(compare):

@@ -44,3 +44,13 @@ def test_concurrent_indexes_do_not_share_a_name(connect):
         for _ in range(3):
             assert set(executor.map(create_index, [connect(), connect()], "ab")) == {None, b"42P07"}
             connect().execute("DROP INDEX by_id")
+
+
+def test_constraint_does_not_take_the_index_name_of_another_table(compare):
+    compare("CREATE TABLE a (id int PRIMARY KEY, code int)", "CREATE TABLE b (id int, code int)",
+            "CREATE INDEX code_index ON a (code)",
+            "ALTER TABLE b ADD CONSTRAINT code_index UNIQUE (code)",
+            "ALTER TABLE b ADD CONSTRAINT code_index PRIMARY KEY (id)",
+            *(f"CREATE TABLE {name} (code int CONSTRAINT code_index UNIQUE)"
+              for name in ("c", "IF NOT EXISTS c", "IF NOT EXISTS b")),
+            "DROP INDEX code_index", "ALTER TABLE b ADD CONSTRAINT code_index UNIQUE (code)")

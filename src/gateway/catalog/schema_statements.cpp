@@ -55,6 +55,27 @@ void reject_constraint_index(const SchemaCache& schema, std::string_view name) {
   }
 }
 
+// The cluster keeps index names unique only within a table.
+void reject_used_index_name(const SchemaCache& schema, std::string_view table_name,
+                            std::string_view name) {
+  if (const SqlTablePointer owner = schema.find_index_owner(name);
+      owner && owner->get_name() != table_name) {
+    throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+  }
+}
+
+Definition translate_creation(const ParseNode& statement, const SchemaCache& schema,
+                              const FormatContext& time) {
+  TableSchema table = translate_table(statement, time, schema);
+  if (!schema.get_tables().contains(table.name)) {
+    for (const UniqueKeySchema& key : table.unique_keys) {
+      reject_used_index_name(schema, table.name, key.name);
+    }
+  }
+  return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
+          CreateTable{std::move(table)}};
+}
+
 AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& table,
                                  const SchemaCache& schema) {
   const std::string_view kind = constraint.get_text("contype");
@@ -75,6 +96,8 @@ AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& ta
     key.name = key.is_primary
                    ? table.get_primary_key_name()
                    : choose_index_name(schema, table, table.get_schema().unique_keys, key, "key");
+  } else {
+    reject_used_index_name(schema, table.get_name(), key.name);
   }
   return {table.get_name(), std::move(key)};
 }
@@ -237,8 +260,7 @@ Definition translate_definition(const ParseNode& statement, const SchemaCache& s
                                 const FormatContext& time) {
   const std::string_view type = statement.get_type();
   if (type == "CreateStmt") {
-    return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
-            CreateTable{translate_table(statement, time, schema)}};
+    return translate_creation(statement, schema, time);
   }
   return type == "DropStmt"    ? translate_removal(statement, schema)
          : type == "IndexStmt" ? translate_index(statement, schema, time)

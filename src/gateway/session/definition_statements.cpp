@@ -78,8 +78,11 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
     failure = error;
   }
   if (!failure) {
-    if (invocation.statement.node.get_type() != "IndexStmt" ||
-        !undo_name_collision(*definition.change)) {
+    const auto* addition = std::get_if<AddUniqueKey>(&*definition.change);
+    const bool adds_index = addition != nullptr
+                                ? !addition->key.is_primary
+                                : std::holds_alternative<CreateIndex>(*definition.change);
+    if (!adds_index || !undo_name_collision(*definition.change)) {
       return definition.command_tag;
     }
     task_.sleep_for(std::random_device()() % kMaxNameRetryMilliseconds * 1ms);

@@ -79,6 +79,10 @@ void use_time_units(TimeScanner& scanner, std::int64_t max_length, IntervalUnitS
   }
 }
 
+bool is_at_time(const TimeScanner& scanner) {
+  return scanner.is_at_digit() && scanner.has_digit_suffix(":");
+}
+
 // Reads "HH:MM:SS", or a number and its unit, which must not be among `used_units` yet.
 Interval read_interval_term(TimeScanner& scanner, IntervalUnitSet& used_units) {
   const std::int64_t count = scanner.read_integer(INT64_MAX);
@@ -89,7 +93,7 @@ Interval read_interval_term(TimeScanner& scanner, IntervalUnitSet& used_units) {
   }
   const double fraction = scanner.read_fraction();
   scanner.skip_spaces();
-  const std::string_view name = scanner.read_word(" ,0123456789");
+  const std::string_view name = is_at_time(scanner) ? "days" : scanner.read_word(" ,0123456789");
   const auto* unit = std::ranges::find_if(kIntervalUnits, [&](const IntervalUnit& candidate) {
     return candidate.names.find(fmt::format(" {} ", name)) != std::string_view::npos;
   });
@@ -163,13 +167,24 @@ Interval parse_interval(std::string_view text) {
   TimeScanner scanner(text);
   Interval total;
   IntervalUnitSet used_units{};
+  bool has_time = false;
   do {
     const int sign = scanner.consume_sign() < 0 ? -1 : 1;
-    const Interval term = read_interval_term(scanner, used_units).multiply_by(sign);
+    const bool is_time = is_at_time(scanner);
+    Interval term = read_interval_term(scanner, used_units).multiply_by(sign);
+    if (has_time) {
+      term.microseconds = 0;  // PostgreSQL discards a fraction of a day after "HH:MM".
+    }
+    has_time = has_time || is_time;
     total = Interval::from_parts(__int128{total.microseconds} + term.microseconds,
                                  __int128{total.days} + term.days,
                                  __int128{total.months} + term.months);
     scanner.skip_spaces();
+    if (scanner.consume_text("ago")) {
+      total = total.multiply_by(-1);
+      scanner.skip_spaces();
+      scanner.check_syntax(scanner.is_at_end());
+    }
   } while (!scanner.is_at_end());
   throw_if_failed(scanner, SqlTypeId::kInterval, text);
   return total;
