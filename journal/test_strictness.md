@@ -4,11 +4,23 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 
 | State | IDs |
 |---|---|
-| Made strict with the fix of their bug | TEST20 (HIST8), TEST33 (HIST4, HIST12, OPS11) |
-| Partly done | TEST26 (DOC4 waits 2 s), TEST31 (the gateway's faults and the fuzzers have seeds; `tests/power` has none) |
-| Not attempted | TEST5, TEST6, TEST9, TEST11, TEST12, TEST13, TEST14, TEST15, TEST17, TEST18, TEST22, TEST25, TEST27, TEST28, TEST29, TEST32 |
+| Strict, as judged by a model that did not write them | TEST3, 6 to 8, 11 to 13, 16, 20, 22 to 26, 28, 29, 31, 33 and 34 |
+| Strict, without such a review | TEST30 |
+| Not done | TEST9, TEST10 |
 
-The contradictions between the documents (DOC16) have been removed only where a fix touched them.
+| Partly strict | Gap |
+|---|---|
+| TEST1 | One witness's overflow excuses its group |
+| TEST2 | The takeover waits for the backfill (MEMB60) |
+| TEST4 | A restarted witness's files do not count |
+| TEST5 | The checkers accept calls that hang, and the simulator passes only its splits of 3 s |
+| TEST14 | It waits if the peers die before the heal |
+| TEST15, TEST27 | The refusals of RES40 are expected, and large requests are not in the budget |
+| TEST17 | No exact generation, and no bound of 300 ms in random seeds |
+| TEST18 | No seed checks a recovery with a bad disk |
+| TEST19 | It asserts no commit of the other group |
+| TEST21 | The first scenario is unchanged |
+| TEST32 | The signals are a loop at real-time priority |
 
 ## Changed tests that an independent model found weaker
 
@@ -18,9 +30,12 @@ The contradictions between the documents (DOC16) have been removed only where a 
 | `test_defaults_use_the_time_zone_of_the_inserting_session` | One case removed (5649884) | Restored, and the product fixed (a40b3ea) |
 | `OnlyLiveNodeNeedsTheArbitratorForDurableEpochs` | Expects no service instead of reads | Kept as the cost of MEMB3 |
 | `ArbitratorHands...` | Drains the rack instead of crashing it | Kept: the crash variant asserted MEMB7 |
-| `NoStepIsLostWhenLinksOvertakeEachOther` | Allowed one abort for each request of an ordinary attempt, which can cross a lock conflict | Requires no requested abort of a handoff at all |
+| `NoStepIsLostWhenLinksOvertakeEachOther` | Allowed one abort for each request of an ordinary attempt, which can cross a lock conflict | Requires no requested abort of a handoff at all, now also through a status request |
 | `test_disk_faults.py` | No longer checked that the durable epoch stops | That check is back, for one group |
 | `test_repeated_import.py` | Lost cases when `--resume` was added | Restored as a test of their own |
-| `final_state.cpp` | Repeats an aborted scan up to three times | Kept, as TEST30 proposes. It should also require a view change |
-| `TestDatabase` | Does not check memory growth while an index is unfinished | Open: only that index's table should be exempt |
+| `final_state.cpp` | Repeats an aborted scan up to three times | It now requires a view change |
+| `TestDatabase` | Does not check memory growth while an index is unfinished | Only that index's table is exempt |
 | `test_faults.py` | Has a fixed default seed | Kept, so that a run can be repeated |
+| Real-process tests of HIST12, RES15, RES14, DOC1, DOC4, DOC6 and DOC9 | Deleted or skipped with their fixes | Restored; those that still fail are expected to |
+| Real-process tests of HIST9, OPS45, MEMB22, MEMB23, MEMB26, MEMB40 and DISK4 | Replaced by simulated ones | Open. The checkers of the partition tests cover HIST9 |
+| `EmptyPeerEndsTheWait...` | Restarts all peers instead of one | Kept |
