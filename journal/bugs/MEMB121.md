@@ -5,7 +5,9 @@
   failed disk, and log limits of 2 MiB, no write became durable for 8 s. 0.3.0 passes the second case.
 - **Suspected cause:** `has_bad_witness_disk` clears when the log is released. In the second case, nodes with failed disks become
   witnesses of whole groups, and withhold their acknowledgements.
-- **Status:** open; no fix has been attempted.
+- **Fix:** a witness without a log reports its bad disk for another `max_readmission_delay`. The script now has 6 views.
+- **Cost:** a repaired disk is avoided for that long.
+- **Still open:** the second case, which has no test; no fix has been attempted.
 - **Option:** give a whole group only witnesses that are another whole group with working disks. That would also end MEMB120, but
   bring back MEMB23 where no such group exists.
-- **Test:** `tests/known_issues/test_excluded_disk.py`, which is expected to fail.
+- **Test:** `WitnessLogOfThreeScenarioTest.ArbitratorWithAFullDiskIsNotChosenAgainAtOnce`.

@@ -324,7 +324,8 @@ TimePoint ReplicationService::poll(TimePoint now) {
   }
   TimePoint deadline = poll_replicas(now);
   deadline = std::min(deadline, context_.split_guard.poll(now));
-  if (was_steady && is_steady_ && witnesses_.empty()) [[likely]] {
+  if (was_steady && is_steady_ && witnesses_.empty() && !sent_report_.has_bad_witness_disk)
+      [[likely]] {
     return deadline;
   }
   if (resume_deferred_restore()) {
@@ -332,7 +333,7 @@ TimePoint ReplicationService::poll(TimePoint now) {
   }
   deadline = std::min(deadline, poll_witnesses(now));
   send_report(now);
-  return deadline;
+  return std::min(deadline, bad_disk_expiry_time_);
 }
 
 TimePoint ReplicationService::poll_replicas(TimePoint now) {
@@ -382,6 +383,13 @@ void ReplicationService::send_report(TimePoint now) {
                       .is_started = true,
                       .is_at_seal = true};
   add_witnesses_to_report(report, now);
+  if (witnesses_.empty() && sent_report_.has_bad_witness_disk && now < bad_disk_expiry_time_) {
+    report.has_bad_witness_disk = true;
+    bad_disk_expiry_time_ = std::min(bad_disk_expiry_time_,
+                                     now + context_.actor.config.membership.max_readmission_delay);
+  } else {
+    bad_disk_expiry_time_ = kNever;
+  }
   for (const auto& replica : replicas_) {
     if (!replica->is_incoming()) {
       replica->add_to_report(report);

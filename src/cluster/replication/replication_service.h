@@ -87,6 +87,8 @@ class ReplicationService final : public Actor {
   std::vector<StoredWitnessLog> stored_logs_;
   std::optional<CloseWitnessLogs> close_request_;
   bool has_confirmed_close_ = false;
+  // Without a log, nothing shows that a bad disk works again. It counts as bad until this time.
+  TimePoint bad_disk_expiry_time_ = kNever;
   WorkerReport sent_report_;
   TimePoint next_progress_time_;
   Metric& log_memory_refusal_counter_ = context_.actor.metrics.get_counter(

@@ -866,6 +866,19 @@ using WitnessLogOfThreeScenarioTest = WitnessLogScenarioTest;
 INSTANTIATE_TEST_SUITE_P(Replicas, WitnessLogOfThreeScenarioTest, testing::Values(3),
                          testing::PrintToStringParamName());
 
+TEST_P(WitnessLogOfThreeScenarioTest, ArbitratorWithAFullDiskIsNotChosenAgainAtOnce) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  get_disk(kArbitratorId).set_observer([&](DiskOperation, const std::string& name) {
+    get_disk(kArbitratorId).get_conditions().is_full = name.starts_with("witness.");
+  });
+  get_simulation().pause_thread({kA, kLogLane}, 8s);
+  run_for(8s);
+  EXPECT_LE(get_view().number.value, 12);
+  get_disk(kArbitratorId).set_observer(nullptr);
+  get_disk(kArbitratorId).get_conditions().is_full = false;
+}
+
 TEST_P(WitnessLogOfThreeScenarioTest, BackupSuppliesTheBackfillAfterARecovery) {
   options_.config.replication.retained_log_bytes = 1 * kMiB;
   start_cluster();
