@@ -238,14 +238,16 @@ std::vector<NodeId> HeartbeatExchange::choose_sampled_peers(TimePoint now) const
 void HeartbeatExchange::add_unanswered_peers(NodeSet& targets) const {
   const std::optional<View>& view = peers_.get_view();
   std::size_t added_count = 0;
-  for (const bool is_listed : {true, false}) {
+  // Suspended peers that refuse connections must not displace live ones.
+  for (const auto& [is_listed, includes_refusing] :
+       {std::pair{true, false}, {true, true}, {false, false}}) {
     for (NodeId node; view && node.value < targets.size(); ++node.value) {
       const PeerTable::Peer& peer = peers_.get_peer(node);
       if (added_count < kMaxUnansweredTargetCount && !targets[node.value] &&
           peer.unanswered_count > 0 &&
           (!peer.is_refusing || node == kArbitratorId ||
            find_member(view->get_group(node).live, node) != nullptr ||
-           (is_listed && std::cmp_less_equal(peer.unanswered_count, 2 * targets.size()))) &&
+           (includes_refusing && std::cmp_less_equal(peer.unanswered_count, 2 * targets.size()))) &&
           (find_member(*view, node) != nullptr) == is_listed) {
         targets[node.value] = true;
         ++added_count;
