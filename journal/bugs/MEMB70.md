@@ -1,4 +1,4 @@
-# MEMB70: a cluster recovery cuts the witness log of a drained node
+# MEMB70 = OPS82: a cluster recovery cuts the witness log of a drained node
 
 - **Found by:** the core tester (a model).
 - **Symptom:** after a drain and a recovery, the drained node could not replace its peer.
