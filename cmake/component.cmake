@@ -26,7 +26,7 @@ function(tessdb_add_component name)
     if(NOT ARG_LONG_TESTS)
       add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
     elseif(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize=thread")
-      tessdb_add_sharded_test(${name}_test 20)
+      tessdb_add_sharded_test(${name}_test 21)  # Odd, to spread the larger parameter.
     endif()
   endif()
   if(TESSDB_BUILD_TESTS)
