@@ -9,13 +9,14 @@
 
 namespace tessdb {
 
-// At the default epoch_interval, a generation takes 126 years to reach the next offset.
-inline constexpr std::uint64_t kEpochOffsetSpacing = 100'000'000'000;
+// At the default epoch_interval, a generation takes 15 months to reach the next offset. It then
+// continues, and only fails to recognize the epochs of the clusters whose offsets it has passed.
+inline constexpr std::uint64_t kEpochOffsetSpacing = 1'000'000'000;
 
-// Returns the number before the first epoch of a new generation. It is below 2^53, so a double
-// holds it exactly.
+// Returns the number before the first epoch of a new generation, one of 1,024. Applications pack an
+// epoch into 64 bits, so numbers stay below 2^40 for 95 years at the default epoch_interval.
 constexpr std::uint64_t get_epoch_offset(ClusterId cluster) {
-  return (cluster.value >> 48) * kEpochOffsetSpacing;
+  return ((cluster.value >> 54) + 1) * kEpochOffsetSpacing;
 }
 
 // Returns the offset of the generation of `epoch`, which belongs to `cluster`.

@@ -8,8 +8,15 @@ import psycopg
 from harness.sql_servers import open_gateway
 
 
+def get_epoch_offset_index(cluster):
+    cluster.wait_for_durable_epochs()
+    return int(cluster.get_status()["durable_epoch"].split(".")[1]) // 10**9
+
+
 def test_commit_after_backup_is_not_durable_in_restored_cluster(start_cluster, tmp_path):
     original, restored = start_cluster(node_count=2), start_cluster(node_count=2)
+    if get_epoch_offset_index(restored) == get_epoch_offset_index(original):  # 1 pair in 1,024.
+        restored = start_cluster(node_count=2)
     with open_gateway(original, thread_count=1) as server:
         server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
         original.run_command("backup", tmp_path / "backup")

@@ -109,6 +109,12 @@ TEST(SubtractEpochsTest, ContinuesInAGenerationOfAnEarlierRelease) {
   EXPECT_EQ(subtract_epochs({2, offset + 10}, 30, view), (Epoch{1, 80}));
 }
 
+TEST(ForeignEpochTest, NumbersOfEveryClusterFitIn40Bits) {
+  constexpr std::uint64_t kEpochsIn90Years = 90ULL * 365 * 24 * 3600 * 25;
+  EXPECT_LT(get_first_epoch({.cluster_id = {UINT64_MAX}}).number + kEpochsIn90Years, 1ULL << 40);
+  EXPECT_GT(get_first_epoch({.cluster_id = {1}}).number, kEpochOffsetSpacing);
+}
+
 TEST(ForeignEpochTest, OnlyAnUpgradedClusterHasEpochsWithoutAnOffset) {
   View view{.cluster_id = {UINT64_MAX / 2}};
   const Epoch first = get_first_epoch(view);
