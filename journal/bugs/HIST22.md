@@ -1,9 +1,13 @@
-# HIST22: the sides of a split commit in turn (open)
+# HIST22: the sides of a split commit in turn
 
 - **Found by:** the simulator, with seed 810006995 on 9577e09. It has not been tried on real processes.
 - **Symptom:** one side committed 12 ms after the split, the other after 43 ms, and the first again after a promotion.
-- **Cause (from the trace):** the leader was alone on its side, and the arbitrator reached both. The other side completed a
-  round through the leader's peers. A view then suspended those peers, and a later one promoted them. The trace shows no
-  moment at which both sides could commit.
-- **Fix:** none has been attempted. A side that lacks a whole group should not suspend the nodes of a side that has all groups.
-- **Test:** `test_failed_seed_passes`.
+- **Cause:** while the arbitrator witnesses and reaches both sides, a side without any node of some group has a quorum. The leader,
+  alone on its side, suspended its peers and committed with the arbitrator. That side cannot keep serving, so a later view promoted those peers.
+- **Fix:** if the arbitrator was a witness, an ack set that has lost a data node commits nothing until a data node of every other online
+  ack set has answered a probe. The rule is in `SplitGuard`, so it holds whichever proposer wins.
+- **Not built:** a planner rule against that suspension. In its first 400 ms, neither the leader nor the arbitrator can tell that
+  the leader's side lacks a group. So the wrong side may still win the first view, and then no side commits for about 0.7 s.
+- **Cost:** one round trip in a failover that starts while the arbitrator witnesses. If another whole ack set is silent then, the failover
+  waits for its promotion or seal.
+- **Test:** `OverlapScenarioTest.SideWithoutAWholeGroupDoesNotCommitBetweenCommitsOfTheOther`, which fails without the fix.

@@ -7,6 +7,6 @@
   Once that log exceeds `retained_log_bytes`, or a quarter of its share of `catch_up_log_bytes`, the group gets witnesses although all
   its nodes are live. They stay until every disk counts and is complete, because a disk that has skipped records counts earlier.
 - **Twins:** MEMB25.
-- **Cost:** a group with an excluded disk sends its log to witnesses, as if that node were absent. If that is the arbitrator, its loss can stop the cluster (MEMB120).
+- **Cost:** a group with an excluded disk sends its log to witnesses, as if that node were absent. If that is the arbitrator, its loss stops a cluster of two nodes (MEMB120).
 - **Tests:** `WitnessLogScenarioTest.BackfillExtendsTheExcludedDiskOfACrashedNode`, `WitnessesKeepTheLogOfAnExcludedDiskBeyondTheMemoryOfItsPeers`
   and `WitnessesOfAnExcludedDiskAreReleasedWhenItIsComplete`.

@@ -16,11 +16,3 @@ def test_seeds_pass(option):
     result = run_program([BUILD_DIRECTORY / "tessdb_sim", option, "--seed", 1, "--count", 100,
                           "--jobs", 2, "--max-failures", 1], check=False)
     assert "100 seeds, 0 failed" in result.stdout, result.stdout + result.stderr
-
-
-@pytest.mark.skipif(IS_SANITIZED, reason="the seeds take too long")
-@pytest.mark.xfail(reason="MEMB92, HIST22: faults overlap", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("seed", [810001561, 810005339, 810006995, 810012999, 810013895])
-def test_failed_seed_passes(seed):
-    result = run_program([BUILD_DIRECTORY / "tessdb_sim", "--seed", seed], check=False)
-    assert result.returncode == 0, result.stdout + result.stderr

@@ -171,9 +171,13 @@ void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint n
     context_.transport.send(get_control_endpoint(proposer), vote);
     vote.kind = ViewVoteKind::kAccepted;
   } else {
-    vote.kind = ViewVoteKind::kPromised;
     vote.accepted = state_.accepted;
     vote.is_contested = is_contested_;
+    if (request.ballot.is_recovery && vote.accepted) {
+      vote.kind = ViewVoteKind::kPromisedInMemory;
+      context_.transport.send(get_control_endpoint(proposer), vote);
+    }
+    vote.kind = ViewVoteKind::kPromised;
   }
   if (request.proposal || request.ballot.is_recovery) {
     send_after_sync(proposer, std::move(vote));

@@ -35,7 +35,8 @@ class AcceptorTest : public testing::Test {
   AcceptorTest() {
     simulation_.add_observer([this](const sim::FrameEvent& event) {
       if (std::optional<ViewVote> vote = event.decode_as<ViewVote>();
-          vote && vote->kind != ViewVoteKind::kAcceptedInMemory) {
+          vote && vote->kind != ViewVoteKind::kAcceptedInMemory &&
+          vote->kind != ViewVoteKind::kPromisedInMemory) {
         votes_.push_back(std::move(*vote));
       }
     });

@@ -90,8 +90,15 @@ struct VoteRequest {
   std::optional<Proposal> proposal;
 };
 
-// A voter answers phase 2 twice: at once, and after it has synced the proposal.
-enum class ViewVoteKind : std::uint8_t { kPromised, kAcceptedInMemory, kAccepted, kRejected };
+// A voter answers phase 2 twice: at once, and after it has synced the proposal. If it has accepted
+// a proposal, it answers phase 1 of a recovery round twice too.
+enum class ViewVoteKind : std::uint8_t {
+  kPromised,
+  kAcceptedInMemory,
+  kAccepted,
+  kRejected,
+  kPromisedInMemory,
+};
 
 struct ViewVote {
   static constexpr MessageType kType = make_membership_type(3);
@@ -99,7 +106,7 @@ struct ViewVote {
   Ballot ballot;
   ViewVoteKind kind = ViewVoteKind::kRejected;
   Ballot promised;
-  std::optional<AcceptedProposal> accepted;  // Only with kPromised.
+  std::optional<AcceptedProposal> accepted;  // Only with kPromised and kPromisedInMemory.
   bool is_contested = false;  // The voter has promised ballots of more than one proposer.
 };
 

@@ -22,15 +22,19 @@ void ProposerRound::handle_vote(Member voter, ViewVote vote) {
   if (vote.kind == ViewVoteKind::kRejected) {
     is_rejected_ = true;
     highest_ballot_ = std::max(highest_ballot_, vote.promised);
-  } else if (vote.kind != ViewVoteKind::kPromised) {
+  } else if (vote.kind == ViewVoteKind::kAccepted || vote.kind == ViewVoteKind::kAcceptedInMemory) {
     handle_acceptance(voter, vote.kind == ViewVoteKind::kAccepted);
   } else if (!request_.proposal) {
     handle_promise(voter, std::move(vote));
   }
 }
 
+// An unsynced promise is no part of a quorum. Its proposal is safe to adopt all the same, because
+// it was safe at its own ballot, and the quorum has accepted no higher one.
 void ProposerRound::handle_promise(Member voter, ViewVote vote) {
-  responders_.add_process(view_, voter);
+  if (vote.kind == ViewVoteKind::kPromised) {
+    responders_.add_process(view_, voter);
+  }
   may_send_provisional_view_ &= !vote.is_contested;
   if (vote.accepted && (!prior_ || prior_->ballot < vote.accepted->ballot)) {
     prior_ = std::move(vote.accepted);

@@ -3,8 +3,15 @@
 namespace tessdb {
 namespace {
 
+// Every quorum that can replace the arbitrator may need this voter, so a view must not wait for its
+// disk. Recovery rounds therefore do not rely on that disk.
+bool has_optional_disk(const View& view, Member voter) {
+  const GroupView& group = view.get_group(voter.node);
+  return group.is_witnessed_by_arbitrator() && contains_member(group.bad_disks, voter);
+}
+
 // Returns true if `responders` form a quorum, and intersect every quorum even without any one
-// unverified voter.
+// unverified voter and all unverified voters with optional disks.
 bool tolerates_one_rollback(const View& view, const Responders& responders) {
   if (!get_quorum_value(view, [&](Member voter) { return responders.contains(voter.node); })) {
     return false;
@@ -12,7 +19,8 @@ bool tolerates_one_rollback(const View& view, const Responders& responders) {
   return std::ranges::none_of(list_voters(view), [&](Member rolled_back) {
     return responders.unverified[rolled_back.node.value] &&
            get_quorum_value(view, [&](Member voter) {
-             return voter == rolled_back || !responders.contains(voter.node);
+             return voter == rolled_back || !responders.contains(voter.node) ||
+                    (responders.unverified[voter.node.value] && has_optional_disk(view, voter));
            });
   });
 }
@@ -114,7 +122,10 @@ bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted,
     responders.unverified[voter.node.value] = true;
     return has_synced(voter) && tolerates_one_rollback(view, responders);
   };
-  return std::ranges::any_of(voters, has_synced) &&
+  // A round of all processes disregards optional disks too, so a second disk must have it.
+  const bool skips_optional_disk = std::ranges::any_of(
+      voters, [&](Member voter) { return !has_synced(voter) && has_optional_disk(view, voter); });
+  return std::ranges::count_if(voters, has_synced) > (skips_optional_disk ? 1 : 0) &&
          std::ranges::none_of(voters, is_hidden_by_rollback);
 }
 

@@ -55,6 +55,16 @@ RecoveryEvidence collect_evidence_for_votes(const ClusterFacts& facts) {
   return evidence;
 }
 
+// That proposal may be a provisional view, whose witnesses make a cluster recovery unnecessary. The
+// voter sends it without waiting for its disk.
+bool has_voter_with_proposal(const ClusterFacts& facts) {
+  return std::ranges::any_of(facts.get_processes(), [&](Member process) {
+    const NodeReport& report = *facts.find_report(process);
+    return report.is_voter && report.view == facts.get_view().number &&
+           facts.get_node(process.node).has_undecided_vote;
+  });
+}
+
 }  // namespace
 
 ViewChanger::ViewChanger(const ActorContext& context, const Acceptor& acceptor, PeerTable& peers,
@@ -133,7 +143,7 @@ std::optional<Proposal> ViewChanger::advance(TimePoint now) {
       start_round(now);
     }
   } else if (has_quorum_of_votes(facts)) {
-    start_phase_two(*plan, now);
+    start_phase_two(facts, *plan, now);
   }
   if (round_) {
     run_round_timers(now);
@@ -231,7 +241,8 @@ void ViewChanger::start_round(TimePoint now) {
                  attempts_.has_proposed);
 }
 
-void ViewChanger::start_phase_two(const Proposal& expected, TimePoint now) {
+void ViewChanger::start_phase_two(const ClusterFacts& facts, const Proposal& expected,
+                                  TimePoint now) {
   std::optional<Proposal> plan;
   if (round_->get_prior_proposal()) {
     context_.metrics
@@ -239,7 +250,9 @@ void ViewChanger::start_phase_two(const Proposal& expected, TimePoint now) {
         .add();
     plan = round_->get_prior_proposal()->proposal;
   } else if (needs_cluster_recovery_) {
-    plan = expected;
+    if (!has_voter_with_proposal(facts)) {
+      plan = expected;
+    }
   } else if (!may_miss_provisional_view(*peers_.get_view(), round_->get_responders())) {
     plan = plan_from_fresh_replies(expected.view, now);
   }

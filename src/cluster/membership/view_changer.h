@@ -47,7 +47,7 @@ class ViewChanger {
   [[nodiscard]] TimePoint get_start_time(const ClusterFacts& facts) const;
   [[nodiscard]] int get_rank(const ClusterFacts& facts) const;
   void start_round(TimePoint now);
-  void start_phase_two(const Proposal& expected, TimePoint now);
+  void start_phase_two(const ClusterFacts& facts, const Proposal& expected, TimePoint now);
   std::optional<Proposal> plan_from_fresh_replies(const View& expected, TimePoint now);
   void run_round_timers(TimePoint now);
   void abandon_round();

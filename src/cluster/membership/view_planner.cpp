@@ -74,7 +74,11 @@ class ViewPlanner {
   void remove_live_node(GroupId group_id, Member member, std::string_view reason) {
     GroupView& group = next_.groups[group_id.value];
     std::erase(group.live, member);
-    if (facts_.has_lost_memory(member) || !can_have_witnesses(draft_, group_id)) {
+    // Unless it is declared stopped, even a silent arbitrator becomes the witness. Without a
+    // suspension term, `member` could not prove that it has the commits before that.
+    if (facts_.has_lost_memory(member) ||
+        (!can_have_witnesses(draft_, group_id) &&
+         facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value])) {
       draft_.add_cause(fmt::format("failed node {} ({})", member.node, reason));
       return;
     }

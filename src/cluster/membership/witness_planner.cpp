@@ -63,6 +63,11 @@ class WitnessPlanner {
  private:
   using Members = std::vector<Member>;
 
+  [[nodiscard]] bool has_all_replicas() const {
+    return group_.live.size() == next_.topology.list_members(group_id_).size() &&
+           !group_.is_promoting && !group_.is_offline();
+  }
+
   // Returns true if the disk of a live node may need the witnesses' log after a crash. A disk that
   // counts again has skipped records until it is complete.
   [[nodiscard]] bool has_lagging_disk() const {
@@ -142,6 +147,13 @@ class WitnessPlanner {
     const std::vector<Members> candidates = list_candidates(remaining, has_primary);
     const Members& best = *std::ranges::find_if(
         candidates, std::bind_front(&WitnessPlanner::is_ack_set_safe_with, this));
+    // A group without an absent replica is safe by itself. A witness that cannot write the log for
+    // its lagging disk protects nothing, and would stop its commits.
+    if (has_primary && has_all_replicas() && std::ranges::any_of(best, [&](Member witness) {
+          return draft_.is_healthy(witness) && !draft_.can_store_log(witness);
+        })) {
+      return find_best_witnesses(&ViewDraft::can_store_log);
+    }
     if (remaining.empty() || has_primary) {
       return best;
     }

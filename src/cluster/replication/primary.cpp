@@ -355,6 +355,9 @@ void Primary::remove_stale_streams(TimePoint now) {
 }
 
 bool Primary::advance_commit(TimePoint now) {
+  if (context_.split_guard.awaits_other_ack_sets()) [[unlikely]] {
+    return false;
+  }
   Lsn commit_lsn = log_.get_tail().lsn;
   Barrier barrier = issued_barrier_;
   std::erase_if(commit_limits_, [&](const CommitLimit& limit) {

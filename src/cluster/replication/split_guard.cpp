@@ -7,6 +7,40 @@ namespace {
 
 constexpr Duration kLeaderReplyTimeout = 10ms;
 
+Endpoint get_matching_worker(const ActorContext& context, const View& view, NodeId node) {
+  return get_worker_endpoint(node,
+                             context.get_worker_index() % view.topology.get_worker_count(node));
+}
+
+// Returns the workers of each online ack set that shares no data node with that of `context.self`.
+std::vector<std::vector<Endpoint>> list_other_ack_sets(const ActorContext& context,
+                                                       const View& view) {
+  const std::vector<Member> own_ack_set = view.get_group(context.self.node).get_ack_set();
+  const auto is_own = [&](NodeId node) { return find_member(own_ack_set, node) != nullptr; };
+  std::vector<std::vector<Endpoint>> ack_sets;
+  for (const GroupView& group : view.groups) {
+    std::vector<Endpoint> workers;
+    for (const Member member : group.get_ack_set()) {
+      if (member.node != kArbitratorId) {
+        workers.push_back(get_matching_worker(context, view, member.node));
+      }
+    }
+    if (!group.is_offline() && !group.primaries.empty() &&
+        std::ranges::none_of(workers, is_own, &Endpoint::node)) {
+      ack_sets.push_back(std::move(workers));
+    }
+  }
+  return ack_sets;
+}
+
+// Returns true if that has removed the last element of `ack_sets`.
+bool remove_ack_sets_of(std::vector<std::vector<Endpoint>>& ack_sets, Endpoint worker) {
+  const auto has_worker = [&](const std::vector<Endpoint>& workers) {
+    return std::ranges::count(workers, worker) > 0;
+  };
+  return std::erase_if(ack_sets, has_worker) > 0 && ack_sets.empty();
+}
+
 }  // namespace
 
 bool answer_split_probe(Transport& transport, const Message& message) {
@@ -23,26 +57,12 @@ SplitGuard::SplitGuard(const ActorContext& context)
     : context_(context), started_round_(context.incarnation.value >> 1) {}
 
 void SplitGuard::install_view(const View& view, TimePoint now) {
-  const std::vector<Member> own_ack_set = view.get_group(context_.self.node).get_ack_set();
-  const auto is_own = [&](NodeId node) { return find_member(own_ack_set, node) != nullptr; };
-  const auto get_worker = [&](NodeId node) {
-    return get_worker_endpoint(node,
-                               context_.get_worker_index() % view.topology.get_worker_count(node));
-  };
-  other_ack_sets_.clear();
-  for (const GroupView& group : view.groups) {
-    std::vector<Endpoint> workers;
-    for (const Member member : group.get_ack_set()) {
-      if (member.node != kArbitratorId) {
-        workers.push_back(get_worker(member.node));
-      }
-    }
-    if (!is_own(view.leader) && !group.is_offline() && !group.primaries.empty() &&
-        std::ranges::none_of(workers, is_own, &Endpoint::node)) {
-      other_ack_sets_.push_back(std::move(workers));
-    }
-  }
-  if (const Endpoint leader = get_worker(view.leader); std::exchange(leader_, leader) != leader) {
+  const bool includes_leader =
+      find_member(view.get_group(context_.self.node).get_ack_set(), view.leader) != nullptr;
+  other_ack_sets_ = includes_leader ? WorkerSets() : list_other_ack_sets(context_, view);
+  update_unreached_ack_sets(view, now);
+  if (const Endpoint leader = get_matching_worker(context_, view, view.leader);
+      std::exchange(leader_, leader) != leader) {
     is_leader_silent_ = false;
     link_reset_time_ = kNever;
   }
@@ -54,7 +74,23 @@ void SplitGuard::install_view(const View& view, TimePoint now) {
   }
 }
 
+void SplitGuard::update_unreached_ack_sets(const View& view, TimePoint now) {
+  const GroupView& group = view.get_group(context_.self.node);
+  const std::vector<Member> ack_set = group.get_ack_set();
+  const bool must_wait =
+      (awaits_other_ack_sets() || !contains_members(ack_set, previous_ack_set_)) &&
+      contains_member(group.live, {context_.self.node, context_.incarnation});
+  unreached_ack_sets_ = must_wait ? list_other_ack_sets(context_, view) : WorkerSets();
+  ++reachability_round_;
+  reachability_probe_time_ = now;
+  previous_ack_set_ = is_arbitrator_witness(view) ? ack_set : std::vector<Member>();
+  std::erase(previous_ack_set_, view.arbitrator);
+}
+
 bool SplitGuard::handle_reply(Endpoint sender, const SplitProbeReply& reply) {
+  if (reply.round == reachability_round_) [[unlikely]] {
+    return remove_ack_sets_of(unreached_ack_sets_, sender);
+  }
   const bool is_from_leader = sender == leader_;
   is_leader_silent_ &= !is_from_leader;
   if (sender.node == leader_.node) {
@@ -63,13 +99,8 @@ bool SplitGuard::handle_reply(Endpoint sender, const SplitProbeReply& reply) {
   if (reply.round != started_round_ || is_complete(reply.round)) {
     return false;
   }
-  if (sender.node != leader_.node) {
-    const auto has_sender = [&](const std::vector<Endpoint>& workers) {
-      return std::ranges::count(workers, sender) > 0;
-    };
-    if (std::erase_if(silent_ack_sets_, has_sender) == 0 || !silent_ack_sets_.empty()) {
-      return false;
-    }
+  if (sender.node != leader_.node && !remove_ack_sets_of(silent_ack_sets_, sender)) {
+    return false;
   }
   is_leader_silent_ = !is_from_leader;
   completed_round_ = started_round_;
@@ -78,6 +109,17 @@ bool SplitGuard::handle_reply(Endpoint sender, const SplitProbeReply& reply) {
 }
 
 TimePoint SplitGuard::poll(TimePoint now) {
+  if (!awaits_other_ack_sets()) [[likely]] {
+    return poll_rounds(now);
+  }
+  if (now >= reachability_probe_time_) {
+    send_probes(unreached_ack_sets_, reachability_round_);
+    reachability_probe_time_ = now + context_.config.replication.retransmit_interval;
+  }
+  return std::min(reachability_probe_time_, poll_rounds(now));
+}
+
+TimePoint SplitGuard::poll_rounds(TimePoint now) {
   if (is_complete(started_round_)) {
     if (!std::exchange(is_round_requested_, false)) {
       return kNever;
@@ -120,9 +162,13 @@ void SplitGuard::probe_ack_sets() {
   if (silent_ack_sets_.empty()) {
     silent_ack_sets_ = other_ack_sets_;
   }
-  for (const std::vector<Endpoint>& workers : silent_ack_sets_) {
+  send_probes(silent_ack_sets_, started_round_);
+}
+
+void SplitGuard::send_probes(const WorkerSets& ack_sets, SplitRound round) {
+  for (const std::vector<Endpoint>& workers : ack_sets) {
     for (const Endpoint worker : workers) {
-      context_.transport.send(worker, SplitProbe{started_round_});
+      context_.transport.send(worker, SplitProbe{round});
     }
   }
 }

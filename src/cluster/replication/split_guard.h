@@ -31,6 +31,11 @@ bool answer_split_probe(Transport& transport, const Message& message);
 // does the reply of one data node of every other ack set. A side without the leader can do the
 // latter only if the other side has no whole ack set. The arbitrator does not count, because it may
 // reach both sides.
+//
+// While the arbitrator witnesses, a side without any node of some ack set has a quorum too. It can
+// remove the other side's nodes from its own ack set, but cannot keep serving, so the other side
+// takes over again. Such a reduced ack set therefore commits nothing until a data node of every
+// other ack set has replied.
 class SplitGuard {
  public:
   explicit SplitGuard(const ActorContext& context);
@@ -38,6 +43,8 @@ class SplitGuard {
   void install_view(const View& view, TimePoint now);
   // Returns false if the acknowledgements of the worker's own ack set complete every round.
   [[nodiscard]] bool is_required() const { return !other_ack_sets_.empty(); }
+  // Returns true if nothing may commit, because a reduced ack set has not reached all others.
+  [[nodiscard]] bool awaits_other_ack_sets() const { return !unreached_ack_sets_.empty(); }
   // Returns the round that poll starts once the current one is complete.
   SplitRound request_round() {
     is_round_requested_ = true;
@@ -49,13 +56,16 @@ class SplitGuard {
     return !is_required() || completed_start_time_ >= time;
   }
 
-  // Returns true if the reply has completed a round.
+  // Returns true if the reply has completed a round, or ended the wait for the other ack sets.
   bool handle_reply(Endpoint sender, const SplitProbeReply& reply);
   TimePoint poll(TimePoint now);
 
  private:
   using WorkerSets = std::vector<std::vector<Endpoint>>;
 
+  void update_unreached_ack_sets(const View& view, TimePoint now);
+  TimePoint poll_rounds(TimePoint now);
+  void send_probes(const WorkerSets& ack_sets, SplitRound round);
   void start_probing(TimePoint now);
   void probe_control_thread(TimePoint now);
   void probe_ack_sets();
@@ -73,6 +83,12 @@ class SplitGuard {
   TimePoint completed_start_time_ = TimePoint::min();
   TimePoint retry_time_;
   TimePoint link_reset_time_ = kNever;
+
+  // The worker's own ack set in the last view, or empty if the arbitrator was no witness there.
+  std::vector<Member> previous_ack_set_;
+  WorkerSets unreached_ack_sets_;
+  SplitRound reachability_round_ = ~started_round_;  // Disjoint from the numbers of other rounds.
+  TimePoint reachability_probe_time_;
 };
 
 }  // namespace tessdb
