@@ -57,6 +57,7 @@ class Cluster:
         self._base_port = cleanup.enter_context(
             reserve_ports(len(all_ids) * self._ports_per_process))
         self.programs: dict[int, Path] = {}  # By node ID; the others run TESSDB.
+        self.power_cut_count = 0  # Incremented by PowerControl.
         self._processes: dict[int, subprocess.Popen[str]] = {}
         cleanup.callback(self.erase_disks, *all_ids)
 

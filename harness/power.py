@@ -115,6 +115,7 @@ class PowerControl:
     def cut_power(self, *node_ids: int) -> None:
         """End the given processes, by default all, and discard their unsynced writes."""
         node_ids = node_ids or tuple(self.cluster.process_ids)
+        self.cluster.power_cut_count += 1
         self.cluster.send_signal(signal.SIGSTOP, *node_ids)  # They must not react to the EIO.
         for node_id in node_ids:
             self.disks[node_id].shut_down()

@@ -5,7 +5,7 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | State | IDs |
 |---|---|
 | Strict, as judged by a model that did not write them | TEST3, 6 to 8, 11 to 13, 16, 20, 22 to 26, 31, 33 and 34; TEST28 with RES16, and TEST29 with DOC7 |
-| Strict, without such a review | TEST30 |
+| Strict, without such a review | TEST5, 14, 17 to 19, 21 and 30 |
 | Not done | TEST9, TEST10 |
 
 | Partly strict | Gap |
@@ -13,13 +13,7 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | TEST1 | One witness's overflow excuses its group |
 | TEST2 | The takeover waits for the backfill (MEMB60) |
 | TEST4 | A restarted witness's files do not count |
-| TEST5 | The checkers accept calls that hang, and the simulator passes only its splits of 3 s |
-| TEST14 | It waits if the peers die before the heal |
 | TEST15, TEST27 | The refusals of RES40 are expected, and large requests are not in the budget |
-| TEST17 | No exact generation, and no bound of 300 ms in random seeds |
-| TEST18 | No seed checks a recovery with a bad disk |
-| TEST19 | It asserts no commit of the other group |
-| TEST21 | The first scenario is unchanged |
 | TEST32 | The signals are a loop at real-time priority |
 
 ## Changed tests that an independent model found weaker

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 
 import pytest
 
@@ -12,6 +13,13 @@ from harness.trial import Trial
 from harness.waiting import wait_until
 
 LOAD_FACTOR = int(os.getenv("TESSDB_FAULT_LOAD_FACTOR", "1"))
+
+
+def count_recoveries(cluster):
+    """Count them in the logs, because a declaration skips generations."""
+    logs = "".join(cluster.get_log_path(node_id).read_text() for node_id in cluster.process_ids
+                   if cluster.get_log_path(node_id).exists())
+    return len(set(re.findall(r"view (\d+): cluster recovery", logs)))
 
 
 @contextlib.contextmanager
@@ -39,6 +47,7 @@ def check_guarantees_under_load(cluster, node_id=None, *, subscriber_count=2000,
     assert history_report["committed_count"] > 0
     assert verify_database(cluster)["passed"]
     assert (cluster.get_status()["generation"] > 1) == expect_recovery
+    assert count_recoveries(cluster) <= max(1, cluster.power_cut_count)
     assert report["wrong_answer_count"] == 0
     assert report["ledger_check"] == ("skipped" if expect_recovery else "passed")
     allow_errors |= trial.refuses_first_client

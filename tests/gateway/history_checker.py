@@ -104,6 +104,10 @@ class HistoryChecker:
                       and record["end_time"] < split.end_time}
             if len(served) > 1:
                 yield "both sides served", served
+            yield from (("no refusal", record) for record in self._records.values()
+                        if served and record["client"] not in served
+                        and min(record["end_time"], split.end_time)
+                        > max(record["start_time"], split.start_time) + REFUSAL_NANOSECONDS)
             commits = [record for record in self._records.values()
                        if record["result"] == "committed" and record["writes"]
                        and split.start_time < record["start_time"]

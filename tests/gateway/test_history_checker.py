@@ -53,6 +53,9 @@ POWER_LOSS = {"lost_epochs": ["1.5"], "power_cut_times": [10]}
      [make_record("a", [1], times=(1, 2)), make_record("b", [2], times=(3, 4)),
       make_record("c", [3], times=(5, 6), client="a")], {1: "a", 2: "b", 3: "c"},
      {"splits": [Split(0, 10)]}),
+    ("no refusal",
+     [make_record("a"), make_record("b", result="aborted", times=(-2 * REFUSAL_NANOSECONDS, 0))],
+     {}, {"splits": [Split(-REFUSAL_NANOSECONDS - 1, 10)]}),
     ("both sides served", [make_record("a"), make_record("b")], {},
      {"splits": [Split(-REFUSAL_NANOSECONDS - 1, 10)]}),
 ])

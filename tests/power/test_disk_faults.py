@@ -8,6 +8,7 @@ from harness.power import LoopDisk
 from harness.waiting import wait_until
 from power.steps import kill_peers
 
+COMMIT_COUNTER = 'transactions_total{result="committed"}'
 REVERSIBLE_FAULTS = [LoopDisk.exhaust_space, LoopDisk.stall_writes]
 NO_CHECKPOINTS = {"durability.checkpoint_interval": "3600s"}  # They would free disk space.
 
@@ -45,6 +46,9 @@ def test_a_bad_disk_of_the_last_replica_stops_only_its_group(with_power_control,
         with inject_fault(power.disks[1]):
             wait_until(lambda: cluster.sum_metric("disk_unhealthy"), "the disk to be unhealthy")
             wait_until(lambda: cluster.get_status()["offline_groups"], "the group to go offline")
+            commit_count = cluster.sum_metric(COMMIT_COUNTER)
+            wait_until(lambda: cluster.sum_metric(COMMIT_COUNTER) > commit_count + 10,
+                       "commits of the other group")
             cluster.wait_for_durable_epochs()
             assert cluster.get_status()["serving"]
         wait_until(lambda: not cluster.get_status()["offline_groups"], "the return of the group")

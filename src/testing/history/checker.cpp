@@ -54,6 +54,22 @@ void check_split_commits(Analysis& analysis, const Split& split) {
   }
 }
 
+// A call of the side that does not serve must end, whether it started before or during the split.
+void check_split_refusals(Analysis& analysis, const Split& split, std::size_t losing_side) {
+  const Timestamp timeout =
+      (analysis.options.refusal_timeout + analysis.options.clock_tolerance).count();
+  for (const AnalyzedOperation& analyzed : analysis.operations) {
+    const Operation& operation = *analyzed.operation;
+    if (split.clients[losing_side].contains(operation.get_client()) &&
+        operation.end_time != kNoCompletion &&
+        std::min(operation.end_time, split.end_time) >
+            std::max(operation.start_time, split.start_time) + timeout) {
+      return analysis.add_violation("P5", "the losing side of a split does not refuse a call",
+                                    {&analyzed});
+    }
+  }
+}
+
 void check_splits(Analysis& analysis) {
   const CheckOptions& options = analysis.options;
   for (const Split& split : options.splits) {
@@ -72,6 +88,8 @@ void check_splits(Analysis& analysis) {
     }
     if (served[0] != nullptr && served[1] != nullptr) {
       analysis.add_violation("P5", "both sides of a split serve", {served[0], served[1]});
+    } else if (served[0] != nullptr || served[1] != nullptr) {
+      check_split_refusals(analysis, split, served[0] == nullptr ? 0 : 1);
     }
     check_split_commits(analysis, split);
   }

@@ -276,6 +276,18 @@ TEST_F(CheckerTest, FindsTwoServingSidesAfterTheRefusalTimeout) {
   EXPECT_THAT(get_verdict(), StartsWith("P5: both sides"));
 }
 
+TEST_F(CheckerTest, FindsACallThatTheLosingSideDoesNotRefuse) {
+  add_read({40, 41}, {make_read(0, kStamp, 0)});
+  Operation& call = add_read({5, 19}, {});
+  call.id += kOperationsPerClient;
+  call.completion = Completion::kFailed;
+  options_.splits = {{10, 100, {{{0}, {1}}}}};
+  options_.refusal_timeout = 10ns;
+  EXPECT_EQ(get_verdict(), "valid");
+  call.end_time = 21;
+  EXPECT_THAT(get_verdict(), StartsWith("P5: the losing side"));
+}
+
 TEST_F(CheckerTest, FindsAlternatingCommitsBeforeTheRefusalTimeout) {
   options_.splits = {{0, 100, {{{0}, {1}}}}};
   add_commit({1, 2}, {{0, kStamp, 7}});

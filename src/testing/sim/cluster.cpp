@@ -159,9 +159,10 @@ void Cluster::require_durability(std::uint32_t generation) {
   }
 }
 
-void Cluster::record_split(const std::array<std::vector<NodeId>, 2>& sides, TimePoint start_time) {
-  history::Split split{start_time.time_since_epoch().count(),
-                       simulation_.get_time().time_since_epoch().count()};
+void Cluster::start_split(const std::array<std::vector<NodeId>, 2>& sides) {
+  end_split();
+  simulation_.get_network().partition_hosts(sides[0], sides[1]);
+  history::Split split{simulation_.get_time().time_since_epoch().count()};
   for (std::size_t index = 0; index < sides.size(); ++index) {
     for (const NodeId host : sides[index]) {
       if (host >= kFirstClientHost) {
@@ -169,13 +170,25 @@ void Cluster::record_split(const std::array<std::vector<NodeId>, 2>& sides, Time
       }
     }
   }
-  splits_.push_back(std::move(split));
+  current_split_ = std::move(split);
+}
+
+void Cluster::end_split() {
+  if (std::optional<history::Split> split = std::exchange(current_split_, std::nullopt)) {
+    split->end_time = simulation_.get_time().time_since_epoch().count();
+    splits_.push_back(std::move(*split));
+  }
+}
+
+void Cluster::heal_network() {
+  end_split();
+  simulation_.get_network().heal_partitions();
 }
 
 void Cluster::end_faults() {
   Network& network = simulation_.get_network();
   network.get_conditions() = {};
-  network.heal_partitions();
+  heal_network();
   network.set_interceptor(nullptr);
   network.release_held_frames();
   simulation_.set_wake_latency(kDefaultWakeLatency);
@@ -283,8 +296,10 @@ void Cluster::wait_for_client(const std::function<bool()>& condition) {
   TESSDB_CHECK(has_completed, "a client call outlived its timeout");
 }
 
-Status Cluster::write_all_keys() {
-  const NodeId verifier = add_client(kVerifierOptions);
+Status Cluster::write_all_keys(Duration unavailable_timeout) {
+  ClientOptions options = kVerifierOptions;
+  options.unavailable_timeout = unavailable_timeout;
+  const NodeId verifier = add_client(options);
   std::vector<history::Step> steps;
   for (history::Key key = history::kReferenceKey; key < get_key_count(); ++key) {
     steps.push_back({history::StepKind::kSetStamp, key});
@@ -345,24 +360,20 @@ Status Cluster::check_replicas(NodeId verifier) {
   return {};
 }
 
-// The margin covers slow clocks, and the epochs for which nodes accept writes without the leader.
-Status Cluster::check_lost_commits() const {
-  const DurabilitySettings& settings = options_.config.durability;
-  const std::uint64_t max_epoch_count = settings.max_durable_lag / settings.epoch_interval + 8;
-  std::map<std::uint32_t, std::set<std::int64_t>> intervals_by_generation;
+Status Cluster::check_lost_commits(std::uint32_t generation, std::size_t max_epoch_count) const {
+  const Duration slowest_epoch_interval = options_.config.durability.epoch_interval * 5 / 4;
+  std::set<std::int64_t> intervals;
   for (const history::Operation& operation : history_.operations) {
     if (operation.completion == history::Completion::kSucceeded && !operation.writes.empty() &&
+        operation.epoch.generation == generation &&
         is_epoch_lost(monitor_.get_view().restart_epochs, operation.epoch)) {
-      intervals_by_generation[operation.epoch.generation].insert(Duration(operation.end_time) /
-                                                                 (settings.epoch_interval * 5 / 4));
+      intervals.insert(Duration(operation.end_time) / slowest_epoch_interval);
     }
   }
-  for (const auto& [generation, intervals] : intervals_by_generation) {
-    if (intervals.size() > max_epoch_count) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "generation {} lost the commits of {} epoch intervals; expected at most {}",
-                        generation, intervals.size(), max_epoch_count);
-    }
+  if (intervals.size() > max_epoch_count) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "generation {} lost the commits of {} epoch intervals; expected at most {}",
+                      generation, intervals.size(), max_epoch_count);
   }
   return {};
 }
@@ -375,7 +386,13 @@ Status Cluster::check_history(NodeId verifier) {
   TESSDB_RETURN_IF_ERROR(history::collect_final_state(
       get_client(verifier).get_recording_client(), wait_until,
       [&] { return monitor_.get_view().number.value; }, get_key_count(), history_));
-  TESSDB_RETURN_IF_ERROR(check_lost_commits());
+  const DurabilitySettings& settings = options_.config.durability;
+  for (std::uint32_t generation = 1; generation < monitor_.get_view().get_generation();
+       ++generation) {
+    // The margin covers the epochs for which nodes accept writes without the leader.
+    TESSDB_RETURN_IF_ERROR(
+        check_lost_commits(generation, settings.max_durable_lag / settings.epoch_interval + 8));
+  }
   // The monitor has checked that each recovery had a cause.
   history::CheckOptions check_options{
       .allows_lost_epochs = monitor_.get_view().get_generation() > 1,

@@ -70,12 +70,17 @@ class Cluster {
   Status wait_until_healthy(Duration timeout = 30s);
 
   // Requires a new client to commit one durable transaction that locks every key and partition.
-  Status write_all_keys();
+  Status write_all_keys(Duration unavailable_timeout = ClientOptions{}.unavailable_timeout);
 
+  // Requires the discarded commits of `generation` to lie in at most that many epoch intervals.
+  [[nodiscard]] Status check_lost_commits(std::uint32_t generation,
+                                          std::size_t max_epoch_count) const;
   // Makes the final check require that the commits acknowledged so far in `generation` survive.
   void require_durability(std::uint32_t generation);
-  // Makes the final check allow only one of `sides` to commit, from `start_time` until now.
-  void record_split(const std::array<std::vector<NodeId>, 2>& sides, TimePoint start_time);
+  // Partitions the network. The final check forbids `sides` to commit in turn until end_split.
+  void start_split(const std::array<std::vector<NodeId>, 2>& sides);
+  void end_split();
+  void heal_network();  // Also calls end_split.
   // Heals the network, repairs disks, resumes threads and starts the stopped processes.
   void end_faults();
   // Ends the faults and the load. Then checks that the cluster recovers, that no lock remains, that
@@ -95,7 +100,6 @@ class Cluster {
   Status run_final_checks();
   Status wait_until_quiescent();
   Status check_replicas(NodeId verifier);
-  [[nodiscard]] Status check_lost_commits() const;
   Status check_history(NodeId verifier);
 
   ClusterOptions options_;
@@ -107,6 +111,7 @@ class Cluster {
   std::vector<NodeId> client_hosts_;
   std::vector<NodeId> disabled_nodes_;
   std::vector<history::Split> splits_;
+  std::optional<history::Split> current_split_;
   std::optional<ExpiryWorkload> expiry_workload_;
   std::optional<RangeWorkload> range_workload_;
 };

@@ -6,7 +6,7 @@
 namespace tessdb::sim {
 
 bool FaultInjector::reserve_disk_damage(NodeId target) {
-  if (damaged_node_ && !has_undetected_damage_ &&
+  if (damaged_node_ && !damaged_file_ &&
       (cluster_.is_retired(*damaged_node_) ||
        (simulation_.get_disk(*damaged_node_).get_conditions().failing_sync_count == 0 &&
         cluster_.is_complete(*damaged_node_)))) {
@@ -186,18 +186,52 @@ bool FaultInjector::corrupt_file_of_running_node(NodeId target) {
   if (!simulation_.is_running(target) || !reserve_disk_damage(target)) {
     return false;
   }
-  has_undetected_damage_ = true;
   Disk& disk = simulation_.get_disk(target);
   const auto [name, content] = random_.draw_element(disk.get_image());
   const std::size_t offset = content.find_last_not_of('\0', random_.draw_below(content.size() + 1));
+  DamagedFile& file =
+      damaged_file_.emplace(DamagedFile{target, monitor_.get_view().number, name, content});
   if (offset == std::string::npos || random_.draw_bool(0.3)) {
     spdlog::info("remove {}", name);
     disk.remove_file(name);
   } else {
     spdlog::info("flip a bit of byte {} of {}", offset, name);
     disk.overwrite_file(name, offset, std::string(1, static_cast<char>(content[offset] ^ 1)));
+    file.flipped_offset = offset;
   }
   return true;
+}
+
+void FaultInjector::repair_last_disk() {
+  if (!damaged_file_) {
+    return;
+  }
+  const DamagedFile& file = *damaged_file_;
+  const auto counts_only_that_disk = [&](const auto& entry) {
+    const std::vector<Member> disks = entry.second.get_group(file.node).list_counted_disks();
+    return disks.size() == 1 && disks.front().node == file.node;
+  };
+  const auto& views = monitor_.get_views();
+  if (cluster_.is_retired(file.node) ||
+      std::none_of(views.find(file.view), views.end(), counts_only_that_disk) ||
+      cluster_.wait_until_healthy(3s).is_ok()) {
+    return;
+  }
+  const std::optional<NodeStatus> status = cluster_.get_operator().fetch_status(file.node);
+  if (!status || !status->reason.starts_with("cluster recovery waits for a disk that restores")) {
+    return;
+  }
+  spdlog::info("repair {} of node {}", file.name, file.node);
+  simulation_.crash_process(file.node);
+  DiskImage image = simulation_.get_disk(file.node).get_image();
+  if (!file.flipped_offset) {
+    image.emplace(file.name, file.content);
+  } else if (image.contains(file.name) && *file.flipped_offset < image.at(file.name).size()) {
+    image.at(file.name)[*file.flipped_offset] = file.content[*file.flipped_offset];
+  }
+  simulation_.get_disk(file.node).set_image(image);
+  cluster_.start_process(file.node);
+  ++counters_["sim_repaired_files_total"];
 }
 
 Status FaultInjector::check_service_with_bad_disk() {
@@ -210,7 +244,19 @@ Status FaultInjector::check_service_with_bad_disk() {
   (random_.draw_bool() ? conditions.is_failing : conditions.is_full) = true;
   spdlog::info("the disk of node {} stays {}", node, conditions.is_full ? "full" : "failed");
   ++counters_["sim_bad_disk_checks_total"];
-  return cluster_.write_all_keys();
+  TESSDB_RETURN_IF_ERROR(cluster_.write_all_keys());
+  if (random_.draw_bool()) {
+    return {};
+  }
+  spdlog::info("cut the power of all processes");
+  for (const NodeId process : cluster_.list_processes()) {
+    simulation_.cut_power(process);
+  }
+  for (const NodeId process : cluster_.list_processes()) {
+    cluster_.start_process(process);
+  }
+  ++counters_["sim_bad_disk_recoveries_total"];
+  return cluster_.write_all_keys(/*unavailable_timeout=*/10s);
 }
 
 }  // namespace tessdb::sim

@@ -104,6 +104,8 @@ void FaultInjector::inject_faults(Duration duration, Duration mean_interval) {
     if (weighted_types_.empty()) {
       continue;
     }
+    // After a further fault, a side may rightly take over again.
+    cluster_.end_split();
     const FaultType& type = *random_.draw_element(weighted_types_);
     spdlog::info("fault {} at node {}", type.name, target);
     if ((this->*type.inject)(target)) {
@@ -121,6 +123,7 @@ void FaultInjector::end_faults() {
   cluster_.end_faults();
   cluster_.run_for(std::max<Duration>(last_stall_end_time_ - simulation_.get_time(), 50ms));
   restore_current_disk();
+  repair_last_disk();
 }
 
 NodeId FaultInjector::wait_for_target(Duration mean_interval) {

@@ -31,8 +31,11 @@ class FaultInjector {
   // Call it after end_faults. Erases the peers of `survivors`, which must then take over.
   // With `awaits_backfill`, the witnesses first copy what they lost in the faults.
   Status check_takeover(const std::vector<NodeId>& survivors, bool awaits_backfill);
-  // Call it after end_faults. Requires the cluster to serve while one disk fails or is full.
+  // Call it after end_faults. Requires the cluster to serve while one disk fails or is full, in
+  // half of the runs also after a power loss.
   Status check_service_with_bad_disk();
+  // Call it after end_faults. Crashes a whole group, and bounds the commits that this discards.
+  Status check_group_loss();
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
   void inject_faults(Duration duration, Duration mean_interval);
   // Ends the faults, and puts back a last replica's current disk if the cluster waits for it.
@@ -47,6 +50,15 @@ class FaultInjector {
     NodeId node;
     ViewNumber view;
     DiskImage image;
+  };
+
+  // A file that was damaged in `view` while its node ran, with its `content` before that.
+  struct DamagedFile {
+    NodeId node;
+    ViewNumber view;
+    std::string name;
+    std::string content;
+    std::optional<std::size_t> flipped_offset;  // Absent if the file was removed.
   };
 
   struct FaultType {
@@ -143,6 +155,9 @@ class FaultInjector {
   void restore_current_disk();
   bool corrupt_file(NodeId target);
   bool corrupt_file_of_running_node(NodeId target);
+  // Reverts that damage if later faults made it hit the only counted disk of its group, and the
+  // cluster waits for such a disk.
+  void repair_last_disk();
   bool make_block_unreadable(NodeId target);
 
   Cluster& cluster_;
@@ -164,8 +179,9 @@ class FaultInjector {
   std::uint64_t partition_number_ = 0;
   TimePoint last_stall_end_time_;
   TimePoint rack_return_time_;
+  TimePoint last_isolation_end_time_ = TimePoint::min();
   TimePoint last_backfill_time_;
-  bool has_undetected_damage_ = false;  // `damaged_node_` may still report a complete disk.
+  std::optional<DamagedFile> damaged_file_;  // `damaged_node_` may still report a complete disk.
   TimePoint duplication_end_time_;
   std::optional<RemovedDisk> removed_disk_;
   std::optional<NodeId> damaged_node_;  // Its disk lost data and is not complete again.

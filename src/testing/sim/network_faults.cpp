@@ -9,7 +9,7 @@ void FaultInjector::schedule_heal(Duration delay) {
   schedule_action(delay, [this, number = ++partition_number_] {
     if (number == partition_number_) {
       spdlog::info("heal the network");
-      network_.heal_partitions();
+      cluster_.heal_network();
     }
   });
 }
@@ -22,6 +22,13 @@ std::array<std::vector<NodeId>, 2> FaultInjector::draw_sides() {
     random_.shuffle_elements(nodes);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       sides[are_both_viable && index < 2 ? index : random_.draw_below(2)].push_back(nodes[index]);
+    }
+  }
+  // A joining or retiring node on neither side would connect them.
+  for (const NodeId node : simulation_.get_config().topology.list_processes()) {
+    if (node != kArbitratorId &&
+        std::ranges::count(sides[0], node) + std::ranges::count(sides[1], node) == 0) {
+      sides[0].push_back(node);
     }
   }
   // The arbitrator and each client reach one side or both.
@@ -124,26 +131,16 @@ bool FaultInjector::isolate_host(NodeId target) {
 }
 
 bool FaultInjector::split_network(NodeId /*target*/) {
-  const auto sides = draw_sides();
-  network_.partition_hosts(sides[0], sides[1]);
+  cluster_.start_split(draw_sides());
   schedule_heal();
   return true;
 }
 
 bool FaultInjector::split_network_until_refusal(NodeId /*target*/) {
-  auto sides = draw_sides();
+  const auto sides = draw_sides();
   ++partition_number_;
-  // A joining or retiring node on neither side would connect them.
-  for (const NodeId node : simulation_.get_config().topology.list_processes()) {
-    if (node != kArbitratorId &&
-        std::ranges::count(sides[0], node) + std::ranges::count(sides[1], node) == 0) {
-      sides[0].push_back(node);
-    }
-  }
-  network_.partition_hosts(sides[0], sides[1]);
-  const TimePoint start_time = simulation_.get_time();
+  cluster_.start_split(sides);
   cluster_.run_for(history::CheckOptions{}.refusal_timeout);
-  cluster_.record_split(sides, start_time);
   const auto has_serving_node = [this](const std::vector<NodeId>& side) {
     return std::any_of(side.begin(), side.end(),
                        [&](NodeId node) { return monitor_.is_serving(node); });
@@ -162,9 +159,10 @@ bool FaultInjector::split_network_until_grant(NodeId /*target*/) {
     std::erase(side, kArbitratorId);
   }
   ++partition_number_;
-  network_.partition_hosts(sides[0], sides[1]);
+  cluster_.start_split(sides);
   granted_node_.reset();
   if (cluster_.run_until([this] { return granted_node_.has_value(); }, 700ms)) {
+    cluster_.end_split();
     spdlog::info("cut the arbitrator off from the side of node {}", *granted_node_);
     network_.partition_hosts({kArbitratorId},
                              sides[std::count(sides[1].begin(), sides[1].end(), *granted_node_)]);

@@ -239,6 +239,14 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
       !status.is_ok()) {
     return {make_error(status.get_code(), "with one bad disk: {}", status.get_message()), {}};
   }
+  if (const Status status = seed % 16 == 6 && fault_classes == list_fault_classes() &&
+                                    !cluster.has_short_outcome_retention()
+                                ? injector.check_group_loss()
+                                : Status();
+      !status.is_ok()) {
+    return {make_error(status.get_code(), "after the loss of a group: {}", status.get_message()),
+            {}};
+  }
   RunResult result{cluster.finish(), collect_counters(cluster)};
   result.counters.insert(injector.get_counters().begin(), injector.get_counters().end());
   return result;

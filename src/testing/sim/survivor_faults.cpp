@@ -2,6 +2,7 @@
 
 #include "client/view_tracker.h"
 #include "cluster/membership/quorum.h"
+#include "common/errors.h"
 #include "testing/sim/fault_injector.h"
 #include "testing/sim/transient_faults.h"
 
@@ -14,7 +15,10 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
   const int count = random_.draw_between(2, 4);
   std::vector<std::function<void()>> faults = {
       [&] { run_with_paused_nodes(cluster_, nodes, duration); },
-      [&] { run_with_isolated_nodes(cluster_, nodes, duration); },
+      [&] {
+        run_with_isolated_nodes(cluster_, nodes, duration);
+        last_isolation_end_time_ = simulation_.get_time();
+      },
       [&] { run_with_stalled_disk(cluster_, node, duration); },
       [&] { run_with_throttled_node(cluster_, node, duration); },
       [&] { pause_repeatedly(cluster_, node, count, duration / 4, draw_fault_duration()); },
@@ -50,17 +54,13 @@ Status FaultInjector::check_service_without_peers(std::vector<NodeId> survivors)
     crash_peers(survivor);
   }
   ++counters_["sim_survival_checks_total"];
-  // Requests fail while no node serves, which is the case if the peers die before the heal.
-  if (rack_return_time_ > simulation_.get_time()) {
-    cluster_.run_for(rack_return_time_ - simulation_.get_time());
-    std::ignore = cluster_.run_until(
-        [&] {
-          return std::ranges::equal(list_live_nodes(monitor_.get_view()), survivors, {},
-                                    &Member::node);
-        },
-        2s);
-  }
-  Status status = cluster_.write_all_keys();
+  // No node serves until the survivors return.
+  cluster_.run_for(std::max<Duration>(rack_return_time_ - simulation_.get_time(), {}));
+  // After a heal, their links carry nothing until TCP retransmits or a link is reset.
+  const Duration reconnection_timeout = simulation_.get_config().membership.get_quorum_timeout();
+  Status status = last_isolation_end_time_ > simulation_.get_time() - reconnection_timeout
+                      ? cluster_.write_all_keys(reconnection_timeout)
+                      : cluster_.write_all_keys();
   // The last records before the crash may have exceeded the limit.
   const auto is_unavailable = [&](NodeId node) {
     const GroupView& group = monitor_.get_view().get_group(node);
@@ -104,6 +104,7 @@ std::vector<NodeId> FaultInjector::start_rack_outage(NodeId node) {
   } else {
     isolate_nodes(cluster_, rack);
     schedule_heal(duration);
+    last_isolation_end_time_ = simulation_.get_time() + duration;
   }
   rack_return_time_ = simulation_.get_time() + duration;
   const Duration max_delay = random_.draw_element<Duration>({3ms, 20ms, 300ms});
@@ -119,6 +120,29 @@ Status FaultInjector::check_survival() {
   }
   run_with_transient_fault(survivor);
   return check_service_without_peers({survivor});
+}
+
+// Writes stop after four silent epochs, and the last four before the crash are not durable.
+Status FaultInjector::check_group_loss() {
+  TESSDB_RETURN_IF_ERROR(cluster_.wait_until_healthy());
+  TESSDB_RETURN_IF_ERROR(cluster_.write_all_keys());
+  const std::uint32_t generation = monitor_.get_view().get_generation();
+  const Topology& topology = cluster_.get_topology();
+  const GroupId group = topology.get_group(random_.draw_element(topology.list_members()));
+  spdlog::info("crash all nodes of group {}", group);
+  for (const NodeId node : cluster_.list_group(group)) {
+    simulation_.crash_process(node);
+  }
+  cluster_.run_for(500ms + draw_fault_duration());
+  cluster_.end_faults();
+  ++counters_["sim_group_loss_checks_total"];
+  TESSDB_RETURN_IF_ERROR(cluster_.wait_until_healthy());
+  if (monitor_.get_view().get_generation() > generation + 1) {
+    return make_error(ErrorCode::kFailedPrecondition, "generation {} follows; expected at most {}",
+                      monitor_.get_view().get_generation(), generation + 1);
+  }
+  constexpr std::size_t kMaxLostEpochCount = 8;
+  return cluster_.check_lost_commits(generation, kMaxLostEpochCount);
 }
 
 bool FaultInjector::crash_processes_during_rack_outage(NodeId target) {

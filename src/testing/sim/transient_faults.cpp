@@ -43,7 +43,7 @@ void run_with_isolated_nodes(Cluster& cluster, const std::vector<NodeId>& nodes,
   spdlog::info("isolate {} for {} ms", fmt::join(nodes, ","), duration / 1ms);
   isolate_nodes(cluster, nodes);
   cluster.run_for(duration);
-  cluster.get_simulation().get_network().heal_partitions();
+  cluster.heal_network();
 }
 
 void run_with_stalled_disk(Cluster& cluster, NodeId node, Duration duration) {
