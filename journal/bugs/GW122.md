@@ -2,9 +2,9 @@
 
 - **Found by:** the tester of the SQL fixes (a model).
 - **Symptom:** `1 week ago` and `5 02:00` were refused, and `02:00 1.5 day` was 12 hours longer than in PostgreSQL.
-- **Cause:** `parse_interval` and `read_interval_term` lacked these rules.
-- **Fix:** the three interval forms match PostgreSQL.
-- **Still open:** `read_time_of_day` accepts `20240102T1011-05:30` and refuses `20240102T1060`; PostgreSQL does the opposite.
-  No fix was attempted.
-- **Test:** `test_near_misses_of_rarer_input_forms_match_postgres`, which fails without the fix, and
-  `test_times_without_colons` in `tests/known_issues/test_gateway_faults.py`, expected to fail.
+  `20240102T1011-05:30` was accepted and `20240102T1060` refused; PostgreSQL does the opposite.
+- **Cause:** `parse_interval`, `read_interval_term` and `read_time_of_day` lacked these rules.
+- **Fix:** all five match PostgreSQL. `import` still checks the fields of a time without colons.
+- **Cost:** none.
+- **Test:** `test_near_misses_of_rarer_input_forms_match_postgres` and `test_times_without_colons` in
+  `tests/gateway/test_expressions.py`. Both fail without the fixes.

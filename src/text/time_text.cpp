@@ -55,19 +55,24 @@ bool read_suffixes(TimeScanner& scanner, DatetimeFields& fields) {
 }
 
 // Reads "HH:MM", "HH:MM:SS.FFF", or the same without colons.
-std::int64_t read_time_of_day(TimeScanner& scanner) {
+std::int64_t read_time_of_day(TimeScanner& scanner, TimeSyntax syntax) {
   const std::size_t digit_count = scanner.count_digits();
   const bool is_compact = (digit_count == 4 || digit_count == 6) && !scanner.has_digit_suffix(":");
-  std::int64_t total = scanner.read_integer(24, is_compact ? 2 : SIZE_MAX) * kMicrosecondsPerHour;
-  if (!is_compact) {
+  const bool is_unchecked = is_compact && syntax == TimeSyntax::kPostgres;
+  const auto read_field = [&](std::int64_t maximum) {
+    return scanner.read_integer(is_unchecked ? 99 : maximum, is_compact ? 2 : SIZE_MAX);
+  };
+  std::int64_t total = read_field(24) * kMicrosecondsPerHour;
+  if (is_compact) {
+    total += read_field(59) * kMicrosecondsPerMinute;
+    total += digit_count == 6 ? read_field(60) * kMicrosecondsPerSecond : 0;
+    scanner.check_syntax(!is_unchecked || !scanner.is_at_negative_offset_with_colon());
+    total += digit_count == 6 ? std::llrint(scanner.read_fraction() * kMicrosecondsPerSecond) : 0;
+  } else {
     scanner.check_syntax(scanner.consume_text(":"));
-    return total + scanner.read_minutes();
+    total += scanner.read_minutes();
   }
-  total += scanner.read_integer(59, 2) * kMicrosecondsPerMinute;
-  if (scanner.is_at_digit()) {
-    total += scanner.read_integer(60) * kMicrosecondsPerSecond;
-    total += std::llrint(scanner.read_fraction() * kMicrosecondsPerSecond);
-  }
+  scanner.check_range(is_unchecked || total <= kMicrosecondsPerDay);
   return total;
 }
 
@@ -142,7 +147,7 @@ std::optional<std::int64_t> read_infinity(TimeScanner& scanner) {
   return is_negative ? INT64_MIN : INT64_MAX;
 }
 
-DatetimeFields read_datetime(TimeScanner& scanner) {
+DatetimeFields read_datetime(TimeScanner& scanner, TimeSyntax syntax) {
   DatetimeFields fields;
   // A shorter year could be a day or a month.
   scanner.check_syntax(scanner.count_digits() >= 3);
@@ -158,11 +163,11 @@ DatetimeFields read_datetime(TimeScanner& scanner) {
   scanner.check_range(year <= kMaxYear);
   scanner.skip_spaces();
   if (scanner.consume_text("t") || scanner.is_at_digit()) {
-    fields.time_of_day = read_time_of_day(scanner);
+    fields.time_of_day = read_time_of_day(scanner, syntax);
     scanner.skip_spaces();
   }
   fields.zone = read_zone_offset(scanner);
-  scanner.check_range(year > 0 && fields.time_of_day <= kMicrosecondsPerDay);
+  scanner.check_range(year > 0);
   fields.day = absl::CivilDay(read_suffixes(scanner, fields) ? 1 - year : year, month, day);
   scanner.check_range(fields.day.month() == month && fields.day.day() == day);
   return fields;

@@ -34,6 +34,12 @@ class TimeScanner {
     return input_.find_first_of(characters) == count_digits();
   }
 
+  // Returns true before an offset such as "-05:30".
+  [[nodiscard]] bool is_at_negative_offset_with_colon() const {
+    return input_.starts_with('-') && input_.find_first_not_of("-0123456789") == input_.find(':') &&
+           input_.find(':') != std::string_view::npos;
+  }
+
   void skip_spaces() { input_.remove_prefix(count_characters(" \t,")); }
   bool consume_text(std::string_view text);
   // Returns 0 if there is no sign.
@@ -73,8 +79,12 @@ struct DatetimeFields {
 
 // Returns the bits of infinity or -infinity, and leaves any other input.
 std::optional<std::int64_t> read_infinity(TimeScanner& scanner);
+// PostgreSQL does not check the range of the fields of a time without colons, and refuses such a
+// time before a negative offset with a colon.
+enum class TimeSyntax : bool { kStandard, kPostgres };
+
 // Reads all input: a date with the year first, and optionally a time, a zone and an era.
-DatetimeFields read_datetime(TimeScanner& scanner);
+DatetimeFields read_datetime(TimeScanner& scanner, TimeSyntax syntax = TimeSyntax::kStandard);
 
 enum class TimeStyle : std::uint8_t {
   kLocal,       // 2024-01-31 12:30:00

@@ -10,7 +10,6 @@
 #include "engine/program/time_zone_marker.h"
 #include "transfer/durable_wait.h"
 #include "transfer/schema_text.h"
-#include "transfer/zone_conditions.h"
 
 namespace tessdb::transfer {
 namespace {
@@ -150,9 +149,9 @@ void BulkLoader::send_first_batch(Queue& queue) {
       log_ != nullptr ? log_->make_parameters(batch) : std::vector<Value>();
   values_.insert(values_.end(), log_values.begin(), log_values.end());
   ++sent_batch_count_;
-  client_.execute_async(
-      queue.check_violation.is_ok() ? get_transaction(batch.size()) : get_any_zone_transaction(),
-      values_, {.priority = Priority::kLow},
+  const PreparedTransaction& transaction =
+      queue.check_violation.is_ok() ? get_transaction(batch.size()) : prepare_any_zone_transaction();
+  client_.execute_async(transaction, values_, {.priority = Priority::kLow},
       [this, &queue](const TransactionResult& result) { handle_result(queue, result); });
 }
 
@@ -255,20 +254,20 @@ const PreparedTransaction& BulkLoader::get_transaction(std::size_t row_count) {
   return transaction_by_row_count_.at(row_count);
 }
 
-const PreparedTransaction& BulkLoader::get_any_zone_transaction() {
+const PreparedTransaction& BulkLoader::prepare_any_zone_transaction() {
   if (!any_zone_transaction_) {
+    zone_conditions_.emplace(table_, columns_, values_.size());
     Program program;
     add_operation(program);
     skip_time_zone_checks(program.operations.back());
-    for (const CheckSchema& check : table_.checks) {
-      if (depends_on_time_zone(check.condition)) {
-        OperationBuilder(program, 0)
-            .abort_unless(coalesce(combine_with_or(list_zone_conditions(check.condition)), true));
-      }
+    for (const std::vector<Expression>& alternatives : zone_conditions_->get_alternatives()) {
+      OperationBuilder(program, 0).abort_unless(coalesce(combine_with_or(alternatives), true));
     }
     add_log_operation(program);
     any_zone_transaction_.emplace(program);
   }
+  std::ranges::copy(zone_conditions_->find_shifts(std::span(values_).first(columns_.size())),
+                    std::back_inserter(values_));
   return *any_zone_transaction_;
 }
 

@@ -9,6 +9,7 @@
 #include "tessdb/client.h"
 #include "transfer/import_log.h"
 #include "transfer/row_list.h"
+#include "transfer/zone_conditions.h"
 
 namespace tessdb::transfer {
 
@@ -80,7 +81,8 @@ class BulkLoader {
   void isolate_rejected_row(Queue& queue, const RowList& batch, const Status& reason);
   void poll_client(Duration max_wait);
   const PreparedTransaction& get_transaction(std::size_t row_count);
-  const PreparedTransaction& get_any_zone_transaction();
+  // Appends its further parameters to `values_`, which has those of one row.
+  const PreparedTransaction& prepare_any_zone_transaction();
   void add_operation(Program& program) const;
   void add_log_operation(Program& program) const;
 
@@ -94,6 +96,7 @@ class BulkLoader {
   std::vector<Queue> queues_;
   std::deque<std::pair<TimePoint, Queue*>> retries_;
   std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
+  std::optional<ZoneConditions> zone_conditions_;
   std::optional<PreparedTransaction> any_zone_transaction_;
   bool skips_time_zone_checks_ = false;
   std::size_t sealed_batch_count_ = 0;

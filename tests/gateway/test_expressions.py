@@ -118,3 +118,12 @@ def test_rarer_input_forms_match_postgres(compare):
     for connection in compare.connections:
         connection.pgconn.prepare(b"x" * 70, b"SELECT 1")
     compare(f"DEALLOCATE {'x' * 70}")
+
+
+def test_times_without_colons(compare):
+    compare(*(f"SELECT '{day}{time}'::{type_name}"
+              for type_name in ("timestamptz", "timestamp", "date")
+              for day in ("20240102T", "2024-01-02T", "2024-01-02 ")
+              for time in ("1011-05:30", "1060", "2500", "9999", "101199", "240001", "1011-05",
+                           "1011-0530", "101112-05:30", "101112.5-05:30", "1011+05:30",
+                           "1011 -05:30", "1011-5:30", "10:11-05:30", "10:60", "24:00:01")))

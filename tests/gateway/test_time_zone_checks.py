@@ -1,6 +1,7 @@
 """Rows that satisfy a CHECK only in the time zone of their writer can be loaded and indexed."""
 
 import psycopg
+import pytest
 
 from harness.programs import PROJECT_DIRECTORY
 from harness.sql_servers import open_gateway
@@ -47,5 +48,28 @@ def test_import_accepts_a_row_with_a_winter_and_a_summer_time(shared_cluster, ga
                      "INSERT INTO t VALUES (1, '2026-01-01', '2026-07-01')")
     exported = shared_cluster.run_command("export", "t", "-").stdout
     gateway.run_psql("DELETE FROM t")
+    shared_cluster.run_command("import", "t", "-", input=exported)
+    assert shared_cluster.run_command("export", "t", "-").stdout == exported
+
+
+@pytest.mark.parametrize("zone, condition, times", [
+    ("Europe/Berlin", "a = a::date AND (a + interval '4343 hours')::timestamp = '2026-07-01'",
+     ["2026-01-01"]),
+    ("Europe/Berlin", " AND ".join(f"{name} = {name}::date" for name in "abcde"),
+     ["2026-01-01"] * 4 + ["2026-07-01"]),
+    ("Australia/Lord_Howe", "a = a::date AND b = b::date", ["2026-01-01", "2026-07-01"]),
+    ("Europe/Berlin", "a = a::date", ["1850-01-01"]),
+    ("UTC+20:07", "a = a::date", ["2026-01-01"]),
+], ids=["one_column", "five_columns", "half_hour", "local_mean_time", "fixed_offset"])
+def test_import_accepts_every_exported_row(shared_cluster, gateway, zone, condition, times):
+    gateway.run_psql(f"SET TIME ZONE '{zone}'", "CREATE TABLE t (id serial PRIMARY KEY, "
+                     + "".join(f"{name} timestamptz, " for name in "abcde")
+                     + f"CHECK ({condition}))",
+                     "INSERT INTO t VALUES (1, '" + "', '".join(times) + "')")
+    exported = shared_cluster.run_command("export", "t", "-").stdout
+    gateway.run_psql("DELETE FROM t")
+    result = shared_cluster.run_command("import", "t", "-", check=False,
+                                        input=exported.replace("Z,", ".5Z,", 1))
+    assert "violates check" in result.stderr
     shared_cluster.run_command("import", "t", "-", input=exported)
     assert shared_cluster.run_command("export", "t", "-").stdout == exported

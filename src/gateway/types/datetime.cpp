@@ -56,16 +56,11 @@ Timestamp make_timestamp(__int128 microseconds_since_1970) {
 }
 
 Timestamp convert_to_local_time(Timestamp time, absl::TimeZone zone) {
-  return shift_time(time, zone.At(convert_to_absl(time)).offset * kMicrosecondsPerSecond);
+  return shift_time(time, text::get_shift_to_local_time(time, zone));
 }
 
 Timestamp convert_from_local_time(Timestamp local_time, absl::TimeZone zone) {
-  const absl::CivilSecond civil =
-      absl::ToCivilSecond(convert_to_absl(local_time), absl::UTCTimeZone());
-  const absl::TimeZone::TimeInfo meanings = zone.At(civil);
-  return shift_time(local_time,
-                    absl::ToInt64Microseconds(std::max(meanings.pre, meanings.post) -
-                                              absl::FromCivil(civil, absl::UTCTimeZone())));
+  return shift_time(local_time, text::get_shift_from_local_time(local_time, zone));
 }
 
 Timestamp add_interval(Timestamp time, Interval interval, absl::TimeZone zone) {

@@ -5,43 +5,15 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <filesystem>
-#include <map>
 #include <regex>
 
 namespace tessdb::gateway {
 namespace {
 
 constexpr std::size_t kMaxNameSize = 64;
-constexpr int kMaxOffsetHours = 23;
 
-// The keys are in lower case.
-using ZoneMap = std::map<std::string, NamedTimeZone>;
-
-bool is_always_utc(absl::TimeZone zone) {
-  absl::TimeZone::CivilTransition transition;
-  return zone.At(absl::UnixEpoch()).offset == 0 &&
-         !zone.NextTransition(absl::InfinitePast(), &transition);
-}
-
-ZoneMap read_zones() {
-  const std::filesystem::path root = "/usr/share/zoneinfo";
-  ZoneMap zones = {{"utc", {"UTC", absl::UTCTimeZone()}}};
-  std::error_code error;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(root, error)) {
-    const std::string name = entry.path().lexically_relative(root);
-    if (absl::TimeZone zone; absl::ascii_isupper(name[0]) && entry.is_regular_file(error) &&
-                             absl::LoadTimeZone(name, &zone)) {
-      zones[absl::AsciiStrToLower(name)] = {name, is_always_utc(zone) ? absl::UTCTimeZone() : zone};
-    }
-  }
-  return zones;
-}
-
-const ZoneMap& get_zones() {
-  static const ZoneMap kZones = read_zones();
-  return kZones;
-}
+using text::get_zones;
+using text::kMaxOffsetHours;
 
 std::optional<NamedTimeZone> find_named_zone(const std::string& text) {
   const auto entry = get_zones().find(absl::AsciiStrToLower(text));

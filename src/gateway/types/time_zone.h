@@ -6,13 +6,11 @@
 #include <string>
 
 #include "tessdb/value.h"
+#include "text/zone_database.h"
 
 namespace tessdb::gateway {
 
-struct NamedTimeZone {
-  std::string name;  // As SHOW prints it.
-  absl::TimeZone zone;
-};
+using text::NamedTimeZone;
 
 // Reads the IANA database, unless it was read before. Call it at the start, because the library
 // remembers a failure to open a file, such as that for a lack of descriptors.
