@@ -51,6 +51,9 @@ enum class ConditionAction : std::uint8_t {
   // and it ignores their predicates.
   kDeferUniqueChecks,  // The operation may leave a duplicate value of a unique key.
   kOmitReads,  // The read set lacks the operation's rows, unless it fails or its result is used.
+  // For the build of a unique key, whose ID is the predicate: an update without assignments writes
+  // no entry of another unfinished key.
+  kBackfillOneKey,
 };
 
 // Selects the rows of an operation. A braced list is a whole primary key. Key values may use

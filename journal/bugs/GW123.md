@@ -2,6 +2,9 @@
 
 - **Found by:** the tester of the SQL fixes (a model).
 - **Symptom:** it remains after its gateway crashes or stalls. `DROP TABLE` removes it.
-- **Cause (read):** `acquire_lease` ignores `kOutOfMemory`, and a table without a lease counts as one of 0.3.0.
-- **Status:** open; the remainder of GW18. No fix was attempted. A refusal would block a `TRUNCATE` that frees memory.
-- **Test:** `test_table_staged_at_the_memory_limit_expires` in `tests/known_issues/test_gateway_faults.py`, expected to fail.
+- **Cause:** `acquire_lease` ignored `kOutOfMemory`, and a table without a lease counts as one of 0.3.0.
+- **Fix:** the write of a lease is exempt from the memory limit. A refusal would block a `TRUNCATE` that frees memory. Only gateways
+  write leases (GW124), one for each staged table.
+- **Twins:** any other failure of the first write also left a table without a lease. It now fails the statement.
+- **Cost:** about 150 bytes above the limit for each staged table.
+- **Test:** `test_table_staged_at_the_memory_limit_expires` in `tests/gateway/test_staged_tables.py`, which fails without the fix.

@@ -4,6 +4,7 @@
 - **Symptom:** such a user repeatedly imported a row with `period_count` 0 into `$staging_lease`. A gateway dropped an admin's staged table,
   whose transaction failed with 40001. The real table kept its row.
 - **Cause:** roles apply to all tables alike, including the hidden ones.
-- **Status:** open. No fix was attempted; it needs a role check for each table of a request. The role can cause the same 40001 by
-  inserting into the real table, and a lease never drops an ordinary table.
-- **Test:** `test_write_role_cannot_change_a_lease` in `tests/known_issues/test_gateway_faults.py`, expected to fail.
+- **Fix:** a node refuses a program that writes `$staging_lease` unless its user has the role `gateway`. SQL cannot name that table.
+- **Twins:** `$import_log` stays writable, because the role `write` may import.
+- **Cost:** one search of the encoding when a worker first sees a program.
+- **Test:** `test_write_role_cannot_change_a_lease` in `tests/gateway/test_staged_tables.py`, which fails without the fix.

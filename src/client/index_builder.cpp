@@ -173,6 +173,8 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
       std::vector<Expression> key(primary_key_.size());
       std::ranges::generate(key, [&] { return parameter(index++); });
       program.update(table_, std::move(key));
+      program.operations.back().conditions.push_back(
+          {std::int64_t{id_->value}, ConditionAction::kBackfillOneKey});
       // The row has satisfied them in the time zone of its writer.
       if (has_time_zone_check_) {
         program.operations.back().conditions.push_back(

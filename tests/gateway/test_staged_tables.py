@@ -1,6 +1,7 @@
 """Only its own transaction sees a staged table."""
 
 import contextlib
+import itertools
 import os
 import re
 import signal
@@ -8,6 +9,8 @@ import signal
 import psycopg
 import pytest
 
+from gateway.comparison import execute_statement
+from gateway.sessions import open_connection
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -63,3 +66,36 @@ def test_staged_table_lasts_while_its_gateway_runs(gateway, shared_cluster):
         live_loader.execute("TRUNCATE live")
     assert list_staged_tables() == []
     assert len(gateway.run_psql(r"\dt").splitlines()) == 2
+
+
+def test_table_staged_at_the_memory_limit_expires(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"transaction.memory_limit_bytes": "16MiB"})
+    with (open_gateway(cluster) as observer, open_connection(observer) as connection,
+          open_gateway(cluster, 1, ["--timeout", 2]) as owner, open_connection(owner) as loader):
+        connection.execute("CREATE TABLE item (id int PRIMARY KEY, data text)")
+        keys = itertools.count()
+        for size in (100_000, 5000, 200, 0):
+            while not execute_statement(
+                    connection,
+                    f"INSERT INTO item VALUES ({next(keys)}, '{'x' * size}')")["sqlstate"]:
+                pass
+        loader.execute("BEGIN; TRUNCATE item")
+        os.kill(owner.process_id, signal.SIGSTOP)
+        try:
+            wait_until(lambda: "$staged$" not in observer.run_psql(r"\dt"), "the end of the lease",
+                       timeout_seconds=4)
+        finally:
+            os.kill(owner.process_id, signal.SIGCONT)
+
+
+def test_write_role_cannot_change_a_lease(cluster):
+    password = cluster.run_command("user", "add", "writer", "--role", "write").stdout.strip()
+    with open_gateway(cluster) as server, open_connection(server) as loader:
+        loader.execute("CREATE TABLE item (id int PRIMARY KEY)")
+        loader.execute("BEGIN; TRUNCATE item")
+        name = re.findall(r"item\$staged\$\w+", server.run_psql(r"\dt"))[0]
+        result = cluster.run_command(
+            "import", "$staging_lease", "-", "--on-conflict", "replace", check=False,
+            input=f"shard,name,renewal_count,period_count\n0,{name},0,0\n",
+            env=os.environ | {"TESSDB_USER": "writer", "TESSDB_PASSWORD": password})
+    assert "role" in result.stderr, result.stdout

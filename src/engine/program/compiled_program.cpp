@@ -11,6 +11,7 @@
 #include "engine/program/key_encoding.h"
 #include "engine/program/key_plan.h"
 #include "engine/program/program_errors.h"
+#include "engine/program/staged_table_name.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -433,8 +434,16 @@ class OperationCompiler {
   Status compile_conditions() {
     const auto scope = operation_.can_insert() ? ExpressionScope::kNewRow : ExpressionScope::kRow;
     for (const Condition& condition : source_.conditions) {
-      if (condition.action > ConditionAction::kOmitReads) {
+      if (condition.action > ConditionAction::kBackfillOneKey) {
         return make_invalid("a condition has an unknown action");
+      }
+      if (condition.action == ConditionAction::kBackfillOneKey) {
+        const std::vector<ExpressionNode>& nodes = condition.predicate.get_nodes();
+        if (nodes.size() != 1 || nodes[0].value.get_view().get_type() != ValueType::kInt64) {
+          return make_invalid("the predicate of kBackfillOneKey is not an int64 literal");
+        }
+        operation_.backfilled_key =
+            TableId{static_cast<decltype(TableId::value)>(nodes[0].value.get_int64())};
       }
       if (condition.action >= ConditionAction::kSkipTimeZoneChecks) {
         operation_.skips_time_zone_checks |=
@@ -699,6 +708,8 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   if (compiled->is_scan && operation_count > 1) {
     return make_invalid("a scan must be the only operation of its program");
   }
+  compiled->is_lease_operation =
+ operation_count == 1 && program.operations[0].table == kStagingLeaseTable;
   extend_fetched_columns(compiled->operations);
   mark_final_accesses(*compiled);
   list_broadcast_operations(*compiled);
@@ -726,6 +737,17 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_
     return make_invalid("the encoded program is malformed");
   }
   return compile_program(program, catalog);
+}
+
+bool writes_staging_leases(ByteView encoded_program) {
+  if (encoded_program.find(kStagingLeaseTable) == ByteView::npos) {
+    return false;
+  }
+  Decoder decoder(encoded_program);
+  decoder.set_memory_limit(kMaxProgramMemory);
+  return std::ranges::any_of(decoder.read<Program>().operations, [](const Operation& operation) {
+    return operation.kind != OperationKind::kRead && operation.table == kStagingLeaseTable;
+  });
 }
 
 }  // namespace tessdb

@@ -84,6 +84,7 @@ struct CompiledOperation {
   bool skips_time_zone_checks = false;
   bool defers_unique_checks = false;  // These two are as in ConditionAction.
   bool omits_reads = false;
+  std::optional<TableId> backfilled_key;  // See ConditionAction::kBackfillOneKey.
   bool matches_padded_keys = false;  // See padded_keys.h.
   bool is_result_used = false;       // By a later operation.
   bool are_later_rows_used = false;  // A later operation uses a row other than the first.
@@ -168,6 +169,7 @@ struct CompiledProgram {
   bool has_return = false;
   bool has_guard = false;
   bool matches_padded_keys = false;
+  bool is_lease_operation = false;  // Its only operation is on kStagingLeaseTable.
   bool requires_dry_run = false;  // An operation has defers_unique_checks or omits_reads.
   bool is_read_only = true;
   bool is_scan = false;
@@ -183,5 +185,8 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
 // `encoded_program` is encode_to_string(program).
 Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_program,
                                                                const Catalog& catalog);
+
+// Returns true if an operation writes kStagingLeaseTable, which requires the role of a gateway.
+bool writes_staging_leases(ByteView encoded_program);
 
 }  // namespace tessdb

@@ -70,6 +70,7 @@ void Evaluator::fail_condition(const CompiledOperation& operation, std::size_t i
     case ConditionAction::kSkipTimeZoneChecks:  // The compiler removes these three.
     case ConditionAction::kDeferUniqueChecks:
     case ConditionAction::kOmitReads:
+    case ConditionAction::kBackfillOneKey:
     case ConditionAction::kSkip:
       break;
     case ConditionAction::kAbort:

@@ -37,6 +37,7 @@ InternedProgram& ProgramRegistry::intern_program(ByteView encoded) {
   ProgramPointer program(new InternedProgram());
   program->encoded = encoded;
   program->key = random_() | 1;
+  program->writes_leases = writes_staging_leases(encoded);
   if (!is_cacheable) {
     return *retired_programs_.emplace_back(std::move(program));
   }

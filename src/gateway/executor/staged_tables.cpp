@@ -38,9 +38,10 @@ void StagedTables::stage_table(const SqlTable& table, bool requires_empty_table)
     replacements_.erase(earlier);
   }
   replacements_.push_back({name, schema.name, requires_empty_table});
-  cluster_.staging_leases.acquire_lease(schema.name, task_);
-  report_unknown_as_aborted(
-      [&] { return change_schema(CreateTable{schema}, cluster_, task_, false); });
+  report_unknown_as_aborted([&] {
+    cluster_.staging_leases.acquire_lease(schema.name, task_);
+    return change_schema(CreateTable{schema}, cluster_, task_, false);
+  });
   cluster_.refresh_schema(task_);
 }
 

@@ -22,7 +22,7 @@ TableSchema make_lease_schema() {
 
 void StagingLeases::acquire_lease(const std::string& name, SessionTask& task) {
   own_leases_[name] = State::kHeld;
-  renew_lease(name, task);
+  throw_if_error(renew_lease(name, task));
 }
 
 void StagingLeases::release_lease(const std::string& name, bool is_published) {
@@ -62,20 +62,21 @@ TransactionResult StagingLeases::execute_program(const Program& program,
       SessionTask::Interruptible::kNo);
 }
 
-void StagingLeases::renew_lease(const std::string& name, SessionTask& task) {
+Status StagingLeases::renew_lease(const std::string& name, SessionTask& task) {
   Program renewal;
   renewal.upsert(kStagingLeaseTable, {0, parameter(0)})
       .set("renewal_count", coalesce(column("renewal_count"), 0) + 1)
       .set("period_count", lease_period_count_);
-  if (execute_program(renewal, {name}, task).get_code() != ErrorCode::kUnknownTable) {
-    return;
+  if (const TransactionResult result = execute_program(renewal, {name}, task);
+      result.get_code() != ErrorCode::kUnknownTable) {
+    return result.get_status();
   }
   std::ignore = task.wait_for_callback<TransactionResult>(
       [&](auto callback) {
         cluster_.client.create_table_async(make_lease_schema(), std::move(callback));
       },
       SessionTask::Interruptible::kNo);
-  std::ignore = execute_program(renewal, {name}, task);
+  return execute_program(renewal, {name}, task).get_status();
 }
 
 bool StagingLeases::end_lease(const std::string& name, bool drops_table) {
@@ -98,7 +99,7 @@ bool StagingLeases::end_lease(const std::string& name, bool drops_table) {
 void StagingLeases::update_own_leases() {
   for (auto lease = own_leases_.begin(); lease != own_leases_.end();) {
     if (lease->second == State::kHeld) {
-      renew_lease(lease->first, *task_);
+      std::ignore = renew_lease(lease->first, *task_);
       ++lease;
     } else if (end_lease(lease->first, lease->second == State::kAbandoned)) {
       lease = own_leases_.erase(lease);

@@ -16,8 +16,7 @@ class StagingLeases {
  public:
   explicit StagingLeases(ClusterContext& cluster) : cluster_(cluster) {}
 
-  // Precedes the creation of the table `name`. A failure is left to the next renewal, so that
-  // TRUNCATE works at the memory limit.
+  // Precedes the creation of the table `name`. Throws SqlError, and release_lease must still follow.
   void acquire_lease(const std::string& name, SessionTask& task);
   // Ends the lease in the background, after dropping the table unless it was published.
   void release_lease(const std::string& name, bool is_published);
@@ -37,7 +36,7 @@ class StagingLeases {
 
   TransactionResult execute_program(const Program& program,
                                     const std::vector<ValueView>& parameters, SessionTask& task);
-  void renew_lease(const std::string& name, SessionTask& task);
+  Status renew_lease(const std::string& name, SessionTask& task);
   // Returns false if it must be repeated.
   bool end_lease(const std::string& name, bool drops_table);
   void update_own_leases();
