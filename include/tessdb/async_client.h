@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,8 @@ struct SchemaSnapshot {
   std::vector<std::uint64_t> sequence_ids{};
   // Parallel to `tables`. An ID changes when the table is truncated, replaced or created again.
   std::vector<std::uint64_t> table_ids{};
+  // The tables in which a char value may have the trailing spaces of release 0.1.0.
+  std::set<std::string> untrimmed_tables{};
 };
 
 struct ClientComponents;

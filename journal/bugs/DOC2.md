@@ -10,8 +10,14 @@
   (`padded_keys.h`). A flag in the catalog spares the tables that this release creates or truncates, or restores without such values.
 - **Rejected:** trimming the stored keys. Rows would move between partitions, and `'ab'` can exist beside `'ab  '`. Trying every
   length would make each miss ask up to `n` partitions.
-- **Not covered:** SQL trims its operands, so an SQL equality misses a key that is padded only in part. Filters and index bounds
-  compare the stored text. Ranges, expiry and key builds reach all such rows.
+- **Fix in SQL:** SQL trims its operands, so it still missed a key that is padded only in part, and compared the stored text in
+  filters and index bounds. Each gateway thread now scans such a table once for the lengths of the padded values in its keys and
+  indexes (`char_padding.h`); no write adds one. A column that has some, or is in no index, is trimmed when it is read. An equality on a
+  key becomes one exact lookup for each length, and an insert or a write of a unique key looks for duplicates in the same way.
+- **Not covered:** the library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
+  take two stored paddings of one value for duplicates.
 - **Cost:** in a table of an earlier release, a program with a `char(n)` key shorter than `n` is dependent, and a miss or an insert
-  involves a second partition.
-- **Test:** the five tests of `tests/gateway/test_old_keys.py`. They restore a backup that combines `varchar` rows with a `char` schema.
+  involves a second partition. If a key or index has a `char` column, the first statement of each gateway thread waits for one scan,
+  which needs all groups. If that finds padded values, no index range uses their column, and an inserted row can take further requests.
+- **Test:** `tests/gateway/test_old_keys.py`, which restores a backup that combines `varchar` rows with a `char` schema.
+  `test_partly_padded_values_match_postgres` compares random statements with PostgreSQL, and fails without the fix in SQL.

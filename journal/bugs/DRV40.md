@@ -6,4 +6,5 @@
 - **Fix:** they state it. The limit stays, because it keeps one request from filling a node. For a larger backlog, the documented
   configuration of Kamailio has its route that deletes in batches again.
 - **Cost:** one query every 5 s with that route.
-- **Test:** none of its own. `test_kamailio` runs the route, and the test of DRV9 runs without it.
+- **Test:** `test_changed_unique_keys_have_the_documented_limit` checks both sides of the limit, and that batches work. The fix changed
+  only documents, so it passes without it. `test_kamailio` runs the route.

@@ -3,7 +3,12 @@
 - **Found by:** the tester of the SQL fixes (a model).
 - **Symptom:** `ADD CONSTRAINT` and `CREATE TABLE` succeeded where PostgreSQL gives 42P07.
 - **Cause:** only `CREATE INDEX` compared an explicit name with those of other tables.
-- **Fix:** both statements compare it. `ADD CONSTRAINT ... UNIQUE` also checks again after its build, as in GW67; no test covers that race.
-- **Twins (read):** `CREATE TABLE` does not check again afterwards, and the name of its primary key is not compared.
-- **Cost:** one more fetch of the catalog after `ADD CONSTRAINT ... UNIQUE`.
-- **Test:** `test_constraint_does_not_take_the_index_name_of_another_table`. It fails without the fix.
+- **Fix:** both statements compare it, and check again afterwards, as in GW67. After a collision, `CREATE TABLE` drops its table if
+  that is still empty, and starts again.
+- **Twins:** the name of a primary key was not compared, nor was a new name with those of primary keys and tables.
+- **Not covered:** a new table may have the name of an index. If another session inserts into a colliding table before that
+  check, both names stay.
+- **Cost:** one more fetch of the catalog after a statement that adds a unique key or names a primary key.
+- **Test:** three tests in `tests/gateway/test_index_builds.py`, which fail without the fixes:
+  `test_constraint_does_not_take_the_index_name_of_another_table`, `test_primary_keys_share_their_names_with_indexes_and_tables`
+  and `test_concurrent_constraints_do_not_share_a_name`.

@@ -2,7 +2,14 @@
 
 - **Found by:** the tester of the SQL fixes (a model).
 - **Symptom:** with a control group of 256 MiB, 60 sessions that each read 12 MB and fetched it 5 s later took 1,500 MiB, without any 53200.
-- **Cause (suspected):** replies of the cluster arrive outside `check_free_memory` and have no reservation, and a session keeps its reply
+- **Cause:** replies of the cluster arrived outside `check_free_memory` and had no reservation, and a session keeps its reply
   while its socket is full.
-- **Status:** open; the remainder of RES6. No fix was attempted.
-- **Test:** `test_unfetched_range_reads_stay_within_host_memory` in `tests/known_issues/test_gateway_faults.py`, expected to fail.
+- **Fix:** a request whose reply can exceed 1 MiB first reserves twice its largest size, and waits in arrival order if that is not
+  free (`reply_reservation.h`). One such request at a time runs regardless, because most replies are small. A read or dry run
+  whose reply does not fit fails with 53200 before it is copied.
+- **Twins:** a commit cannot fail after its reply, so one that returns rows needs its whole reservation. A scan counts a page of each
+  partition. A refused reply enlarges a receive buffer for up to 4 s, so above 85% the next large request waits that long.
+- **Cost:** two atomic operations for such a request. A gateway runs one range or prefix read at a time for each 36 MiB that are free.
+- **Test:** `test_small_reads_continue_beside_unfetched_results` in `tests/gateway/test_session_memory.py`. Without the fix, its
+  gateway takes 345 and 584 MiB of 256. The original test is beside it; on a busy host it also passes without the fix, because the
+  nodes refuse its concurrent reads.

@@ -292,6 +292,9 @@ void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {
       const Table* table = *catalog.find_table(schema.name);
       snapshot.sequence_ids.push_back(table->list_ids().sequences.value);
       snapshot.table_ids.push_back(table->id.value);
+      if (!table->has_trimmed_chars) {
+ snapshot.untrimmed_tables.insert(schema.name);
+}
     }
     return snapshot;
   }));

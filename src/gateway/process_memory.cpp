@@ -52,17 +52,23 @@ void update_free_memory() {
                       : std::max(limit - std::min(limit, resident_bytes), kSmallStatementBytes);
 }
 
-void check_free_memory(std::uint64_t byte_count) {
-  if (byte_count <= kMinimalStatementBytes || byte_count <= allowed_bytes || !checks_free_memory) {
-    return;
+std::uint64_t get_free_memory() { return allowed_bytes; }
+
+bool has_free_memory(std::uint64_t byte_count) {
+  if (byte_count <= kMinimalStatementBytes || byte_count <= allowed_bytes) {
+    return true;
   }
   release_unused_pages();
   update_free_memory();
-  if (const std::uint64_t limit = allowed_bytes; byte_count > limit) {
+  return byte_count <= allowed_bytes;
+}
+
+void check_free_memory(std::uint64_t byte_count) {
+  if (byte_count > kMinimalStatementBytes && checks_free_memory && !has_free_memory(byte_count)) {
     throw SqlError(
         sqlstate::kOutOfMemory,
         "the session needs {} bytes; the gateway's memory limit of {} bytes allows {} now",
-        byte_count, available_bytes / 100 * kLimitPercent, limit);
+        byte_count, available_bytes / 100 * kLimitPercent, get_free_memory());
   }
 }
 

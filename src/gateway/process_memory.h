@@ -12,6 +12,10 @@ namespace tessdb::gateway {
 void set_available_memory(std::uint64_t byte_count);
 // Measures the free memory, which takes a system call.
 void update_free_memory();
+// Returns the size of the largest structure that a session may have, by the last measurement.
+std::uint64_t get_free_memory();
+// Returns true if a session may have a structure of `byte_count` bytes now.
+bool has_free_memory(std::uint64_t byte_count);
 // Throws 53200 if a session may not have a structure of `byte_count` bytes now.
 void check_free_memory(std::uint64_t byte_count);
 // Returns true if even a new session would take too much.

@@ -1,14 +1,12 @@
 """Requires equal rows, columns, command tags and SQLSTATEs from the gateway and PostgreSQL 15."""
 
 import collections
-import os
 
 import psycopg
 import pytest
+from differential_seeds import list_seeds
 from gateway.comparison import execute_statement
 from gateway.statement_generator import SCHEMA, StatementGenerator
-
-SEED_COUNT = int(os.getenv("TESSDB_DIFFERENTIAL_SEEDS", 4))
 
 
 def copy_table_out(connection, options):
@@ -18,7 +16,7 @@ def copy_table_out(connection, options):
 
 
 @pytest.mark.sanitizer
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("seed", list_seeds(4))
 def test_random_statements_match_postgres(compare, seed):
     postgres, connection = compare.connections
     compare.create_tables(*SCHEMA)

@@ -7,6 +7,7 @@ import signal
 import psycopg
 
 from gateway.comparison import execute_statement
+from gateway.sessions import open_connection
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -54,3 +55,52 @@ def test_constraint_does_not_take_the_index_name_of_another_table(compare):
             *(f"CREATE TABLE {name} (code int CONSTRAINT code_index UNIQUE)"
               for name in ("c", "IF NOT EXISTS c", "IF NOT EXISTS b")),
             "DROP INDEX code_index", "ALTER TABLE b ADD CONSTRAINT code_index UNIQUE (code)")
+
+
+def test_primary_keys_share_their_names_with_indexes_and_tables(compare):
+    compare("CREATE TABLE a (id int PRIMARY KEY, code int)", "CREATE INDEX code_index ON a (code)",
+            "CREATE TABLE b (id int CONSTRAINT b_key PRIMARY KEY)", "CREATE TABLE d (id int)",
+            *(sql.format(name) for name in ("code_index", "a_pkey", "b_key", "b") for sql in (
+                "CREATE TABLE c (id int CONSTRAINT {} PRIMARY KEY)",
+                "CREATE TABLE c (id int CONSTRAINT {} UNIQUE)", "CREATE INDEX {} ON d (id)",
+                "CREATE INDEX IF NOT EXISTS {} ON d (id)",
+                "ALTER TABLE d ADD CONSTRAINT {} UNIQUE (id)")),
+            "CREATE TABLE d_id_idx (id int)", "CREATE INDEX ON d (id)", "DROP INDEX d_id_idx1")
+
+
+def test_concurrent_constraints_do_not_share_a_name(connect):
+    def run_statement(connection, sql):
+        return execute_statement(connection, sql)["sqlstate"]
+
+    creation = "CREATE TABLE {} (id int CONSTRAINT by_id {})"
+    addition = "ALTER TABLE {} ADD CONSTRAINT by_id UNIQUE (id)"
+    connections = [connect(), connect()]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for statements in 2 * [(creation.format("a", "UNIQUE"), creation.format("b", "UNIQUE")),
+                               (creation.format("a", "PRIMARY KEY"), addition.format("c")),
+                               (addition.format("c"), addition.format("d"))]:
+            connections[0].execute("CREATE TABLE c (id int)").execute("CREATE TABLE d (id int)")
+            assert set(executor.map(run_statement, connections, statements)) == {None, b"42P07"}
+            connections[0].execute("DROP TABLE IF EXISTS a, b, c, d")
+
+
+def test_unique_key_is_built_beside_an_unfinished_one_with_duplicates(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "1s"})
+    with (open_gateway(cluster) as server, open_gateway(cluster) as other_server,
+          open_connection(server) as connection, open_connection(other_server) as builder):
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY, code int, kind int)")
+        connection.execute("INSERT INTO t VALUES (1, 1, 1), (2, 2, 1)")
+        # A write that waits for durability ends with an epoch, so the build waits for a whole one.
+        connection.execute("SET tessdb.wait_for_durability = on; UPDATE t SET code = code")
+        builder.pgconn.send_query(b"CREATE UNIQUE INDEX by_kind ON t (kind)")
+        wait_until(lambda: execute_statement(
+            connection, "INSERT INTO t VALUES (3, 3, 3), (4, 4, 3); SELECT 1 / 0")["sqlstate"]
+            == b"23505", "the start of the build")
+        os.kill(other_server.process_id, signal.SIGSTOP)
+        try:
+            connection.execute("CREATE UNIQUE INDEX by_code ON t (code)")
+        finally:
+            os.kill(other_server.process_id, signal.SIGCONT)
+        assert builder.pgconn.get_result().error_field(
+            psycopg.pq.DiagnosticField.SQLSTATE) == b"23505"
+        assert execute_statement(connection, "INSERT INTO t VALUES (3, 2, 3)")["sqlstate"] == b"23505"

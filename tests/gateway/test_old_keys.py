@@ -1,12 +1,14 @@
 """Rows with a char(n) key that release 0.1.0 stored with trailing spaces remain usable."""
 
 import ctypes
+import random
 import struct
 import time
 
 import psycopg
 import pytest
 
+from differential_seeds import list_seeds, report_seed
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -35,6 +37,22 @@ def replace_schema(backup, schema_backup):
     return result
 
 
+def restore_padded_rows(cluster, server, directory, statements, options=""):
+    """Create the table item with `options`, and keep the trailing spaces of its char values.
+
+    Only a restore stores such values now, so this restores varchar rows with a char schema.
+    """
+    creation, *others = statements
+    for name, sql in [("varchar", creation.replace("char(", "varchar(")),
+                      ("char", f"{creation} {options}")]:
+        server.run_psql(sql, *others)
+        cluster.run_command("backup", directory / name)
+        server.run_psql("DROP TABLE item")
+    (directory / "combined").write_bytes(
+        replace_schema((directory / "varchar").read_bytes(), (directory / "char").read_bytes()))
+    cluster.run_command("restore", directory / "combined")
+
+
 @pytest.fixture
 def expiry_time():
     return "2200-01-01"
@@ -42,22 +60,14 @@ def expiry_time():
 
 @pytest.fixture
 def connection(start_cluster, tmp_path, expiry_time):
-    """Return a connection to a table whose char(4) keys are stored as 'ab  ' and 'cd'.
-
-    Only a restore stores such a key now, so this restores varchar rows with a char schema.
-    """
+    """Return a connection to a table whose char(4) keys are stored as 'ab  ' and 'cd'."""
     cluster = start_cluster(node_count=2, settings={"transaction.row_expiry_interval": "100ms"})
     with open_gateway(cluster) as server:
-        for key_type, options in [("varchar", ""), ("char", "WITH (expiry_column = 'expires_at')")]:
-            server.run_psql(
-                f"CREATE TABLE item (id {key_type}(4) PRIMARY KEY, code int, "
-                f"expires_at timestamptz) {options}",
-                f"INSERT INTO item VALUES ('ab  ', 1, '{expiry_time}'), ('cd', 2, '{expiry_time}')")
-            cluster.run_command("backup", tmp_path / key_type)
-            server.run_psql("DROP TABLE item")
-        (tmp_path / "combined").write_bytes(
-            replace_schema((tmp_path / "varchar").read_bytes(), (tmp_path / "char").read_bytes()))
-        cluster.run_command("restore", tmp_path / "combined")
+        restore_padded_rows(
+            cluster, server, tmp_path,
+            ["CREATE TABLE item (id char(4) PRIMARY KEY, code int, expires_at timestamptz)",
+             f"INSERT INTO item VALUES ('ab  ', 1, '{expiry_time}'), ('cd', 2, '{expiry_time}')"],
+            "WITH (expiry_column = 'expires_at')")
         with psycopg.connect(server.get_connection_string(), autocommit=True) as connection:
             yield connection
 
@@ -91,3 +101,58 @@ def test_expiry_of_key_with_trailing_spaces(connection):
     wait_until(lambda: 2 not in read_codes(), "the expiry of the row without trailing spaces")
     time.sleep(2)
     assert read_codes() == []
+
+
+def generate_char_statement(generator):
+    def make_text():
+        return "'" + generator.choice("abcdefghx") + " " * generator.randrange(3) + "'"
+
+    def make_condition():
+        column = generator.choice(["id", "id", "id", "part", "code", "kind", "note"])
+        return generator.choice([
+            f"{column} = {make_text()}", f"{column} = {make_text()}", f"{column} <> {make_text()}",
+            f"{column} IN ({make_text()}, {make_text()})", f"{column}::text = {make_text()}",
+            f"{column} = ANY (ARRAY[{make_text()}, {make_text()}]::bpchar[])",
+            f"{column} <= {make_text()}", f"{column} > {make_text()}", f"length({column}) = 1"])
+
+    condition = generator.choice([" AND ", " AND ", " OR "]).join(
+        make_condition() for _ in range(generator.randint(1, 2)))
+    code = generator.choice([make_text(), make_text(), "'y'", "NULL"])
+    insertion = f"INSERT INTO item (id, part, code) VALUES ({make_text()}, {make_text()}, {code})"
+    return generator.choice([
+        f"SELECT * FROM item WHERE {condition}",
+        f"SELECT id, part, note || '.' FROM item WHERE {condition} ORDER BY id, part LIMIT 3",
+        f"SELECT kind, count(*), max(note) FROM item WHERE {condition} GROUP BY kind",
+        f"SELECT id, code FROM item WHERE {condition} GROUP BY id, part",
+        f"WITH q AS (SELECT kind AS key FROM item WHERE {condition}) "
+        "SELECT key, part FROM q JOIN item ON id = key",
+        f"UPDATE item SET amount = amount + 1 WHERE {condition} RETURNING *",
+        f"UPDATE item SET code = {code} WHERE id = {make_text()} AND part = {make_text()}",
+        f"{insertion} ON CONFLICT (code) DO UPDATE SET amount = item.amount + 1 RETURNING *",
+        f"DELETE FROM item WHERE {condition}", insertion, f"{insertion} ON CONFLICT DO NOTHING",
+        f"{insertion} ON CONFLICT (id, part) DO UPDATE SET amount = item.amount + 1 RETURNING *"])
+
+
+@pytest.mark.parametrize("seed", list_seeds(1))
+def test_partly_padded_values_match_postgres(shared_cluster, gateway, compare, tmp_path, seed):
+    generator = random.Random(seed)
+    codes = generator.sample("abcdefgh", 8)
+    rows = [[key, part, codes.pop() if codes else None, *generator.choices("abc", k=2)]
+            for key in "abcdef" for part in generator.sample("abcd", 3)]
+    statements = [
+        "CREATE TABLE item (id char(4), part char(4), code char(4) UNIQUE, kind char(4), "
+        "note char(4), amount int DEFAULT 0, PRIMARY KEY (id, part))",
+        "CREATE INDEX ON item (kind, amount)",
+        *("INSERT INTO item VALUES ({})".format(", ".join(
+            f"'{value:{generator.randint(1, 4)}}'" if value else "NULL" for value in row))
+          for row in rows)]
+    for sql in statements:
+        compare.connections[0].execute(sql)
+    statements[0] += " WITH (partition_key = 'id')"
+    restore_padded_rows(shared_cluster, gateway, tmp_path, statements)
+    with report_seed(seed):
+        for _ in range(150):
+            compare("BEGIN", *(generate_char_statement(generator) for _ in range(3)),
+                    "SELECT * FROM item", "ROLLBACK")
+        for _ in range(30):
+            compare(generate_char_statement(generator), "SELECT * FROM item")

@@ -7,6 +7,9 @@ import time
 import pytest
 from psycopg import errors
 
+from gateway.sessions import open_connection
+from harness.sql_servers import open_gateway
+
 ROW_COUNT = 33_000
 
 
@@ -105,3 +108,27 @@ def test_waiting_range_write_deadlocks_no_row_locks(items, connect):
         first.execute(f"{lock_item.format(-2)}; {commit}")
         second_commit.result()
         assert write.result().rowcount == ROW_COUNT
+
+
+@pytest.mark.parametrize("settings", [{}, {"replication.catch_up_log_bytes": "32MiB"}],
+                         ids=["default", "small_share"])
+def test_changed_unique_keys_have_the_documented_limit(start_cluster, settings):
+    """The keys take 26 MiB, and their limit is 96 MiB or 24 MiB."""
+    with (open_gateway(start_cluster(node_count=2, settings=settings)) as server,
+          open_connection(server) as connection):
+        server.run_psql("CREATE TABLE contact (id int PRIMARY KEY, code text UNIQUE)",
+                        "COPY contact FROM STDIN",
+                        input="".join(f"{key}\t{key:0820}\n" for key in range(ROW_COUNT)))
+        deleted_count = 0
+        if settings:
+            with pytest.raises(errors.ProgramLimitExceeded, match="unique keys"):
+                connection.execute("DELETE FROM contact")
+            deleted_count = connection.execute("DELETE FROM contact WHERE id < 10000").rowcount
+        assert deleted_count + connection.execute("DELETE FROM contact").rowcount == ROW_COUNT
+
+
+def test_statement_on_another_table_follows_a_range_write_of_all_partitions(gateway, connection):
+    gateway.run_psql("CREATE TABLE item (id int PRIMARY KEY)", "COPY item FROM STDIN",
+                     input="".join(f"{key}\n" for key in range(135_000)))
+    connection.execute("BEGIN; DELETE FROM item; INSERT INTO account VALUES (3); COMMIT")
+    assert connection.execute("SELECT count(*) FROM item").fetchone() == (0,)

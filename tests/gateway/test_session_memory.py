@@ -2,12 +2,15 @@
 
 import contextlib
 import re
+import select
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from gateway.comparison import execute_statement
+from gateway.sessions import load_items, open_connection
+from harness.programs import IS_SANITIZED
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -95,3 +98,38 @@ def test_all_sessions_stay_within_host_memory(start_small_cluster, allocate_mega
         assert server.run_psql("INSERT INTO t VALUES (-1)") == "INSERT 0 1"
         connections.close()
         wait_until(lambda: fill_session() == {None}, "free memory")
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="the test measures memory")
+def test_unfetched_range_reads_stay_within_host_memory(start_small_cluster):
+    host_bytes = 256 << 20
+    with (open_gateway(start_small_cluster(host_bytes // 2, node_count=2), 4) as server,
+          contextlib.ExitStack() as cleanup):
+        load_items(server, 6000, "x" * 2000)
+        connections = [cleanup.enter_context(open_connection(server)) for _ in range(20)]
+        for connection in connections:
+            connection.pgconn.send_query(b"BEGIN; SELECT * FROM item WHERE kind = 1")
+            connection.pgconn.flush()
+        for connection in connections:
+            select.select([connection], [], [], 10)
+        assert read_peak_bytes(server) < host_bytes
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="the test measures memory")
+@pytest.mark.parametrize("sql", [
+    "SELECT * FROM item WHERE kind = 1", "BEGIN; SELECT * FROM item"], ids=["autocommit", "block"])
+def test_small_reads_continue_beside_unfetched_results(start_small_cluster, sql):
+    host_bytes = 256 << 20
+    with (open_gateway(start_small_cluster(host_bytes // 2, node_count=2), 4) as server,
+          open_connection(server) as observer):
+        load_items(server, 6000, "x" * 2000)
+        with contextlib.ExitStack() as cleanup:
+            # Concurrent requests could be refused by the nodes instead.
+            for connection in [cleanup.enter_context(open_connection(server)) for _ in range(22)]:
+                connection.pgconn.send_query(sql.encode())
+                connection.pgconn.flush()
+                select.select([connection], [], [], 10)
+            assert observer.execute("SELECT count(id) FROM item WHERE kind = 0").fetchone() == (3,)
+            assert read_peak_bytes(server) < host_bytes
+        wait_until(lambda: execute_statement(observer, "SELECT * FROM item WHERE kind = 1")["rows"],
+                   "free memory")

@@ -17,7 +17,7 @@ std::string choose_index_name(const SchemaCache& schema, const SqlTable& table,
   return generate_object_name(
       table.get_name(), index.columns, suffix, [&](const std::string& name) {
         index.name = name;
-        return schema.find_index_owner(name) &&
+        return (schema.find_index_owner(name) || schema.is_table_or_key_name(name, table.get_name())) &&
                std::ranges::none_of(existing, [&](const Index& other) {
                  return !other.is_ready && has_same_definition(other, index);
                });
@@ -58,8 +58,7 @@ void reject_constraint_index(const SchemaCache& schema, std::string_view name) {
 // The cluster keeps index names unique only within a table.
 void reject_used_index_name(const SchemaCache& schema, std::string_view table_name,
                             std::string_view name) {
-  if (const SqlTablePointer owner = schema.find_index_owner(name);
-      owner && owner->get_name() != table_name) {
+  if (is_name_used_elsewhere(schema, table_name, name)) {
     throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
   }
 }
@@ -68,8 +67,8 @@ Definition translate_creation(const ParseNode& statement, const SchemaCache& sch
                               const FormatContext& time) {
   TableSchema table = translate_table(statement, time, schema);
   if (!schema.get_tables().contains(table.name)) {
-    for (const UniqueKeySchema& key : table.unique_keys) {
-      reject_used_index_name(schema, table.name, key.name);
+    for (const std::string& name : list_key_names(table)) {
+      reject_used_index_name(schema, table.name, name);
     }
   }
   return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
@@ -177,6 +176,10 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
     if (!definition.is_optional || !owner->has_ready_index(index.name)) {
       throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", index.name);
     }
+  } else if (!owner && schema.is_table_or_key_name(index.name, table->get_name())) {
+    if (!definition.is_optional) {
+      throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", index.name);
+    }
   } else if (statement["unique"]) {
     definition.change = AddUniqueKey{table->get_name(), std::move(key)};
   } else {
@@ -228,6 +231,24 @@ Definition translate_removal(const ParseNode& statement, const SchemaCache& sche
 }
 
 }  // namespace
+
+std::vector<std::string> list_key_names(const TableSchema& table) {
+  std::vector<std::string> names;
+  std::ranges::transform(table.unique_keys, std::back_inserter(names), &UniqueKeySchema::name);
+  if (!table.annotation.empty()) {
+    names.push_back(table.annotation);
+  }
+  return names;
+}
+
+bool is_name_used_elsewhere(const SchemaCache& schema, std::string_view table_name,
+                            std::string_view name) {
+  return schema.is_table_or_key_name(name, table_name) ||
+         std::ranges::any_of(schema.get_tables(), [&](const auto& entry) {
+           return entry.first != table_name && !entry.second->is_staged() &&
+                  entry.second->find_index_name(name);
+         });
+}
 
 bool is_definition(const ParseNode& statement) {
   const std::string_view type = statement.get_type();

@@ -24,4 +24,10 @@ bool is_change_redundant(const CatalogChange& change, const SqlError& error,
 Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
                                 const FormatContext& time);
 
+// Returns the names of the unique keys of `table`, and that of its primary key if it is explicit.
+std::vector<std::string> list_key_names(const TableSchema& table);
+// Returns true if a table other than `table_name`, or one of its keys or indexes, has `name`.
+bool is_name_used_elsewhere(const SchemaCache& schema, std::string_view table_name,
+                            std::string_view name);
+
 }  // namespace tessdb::gateway

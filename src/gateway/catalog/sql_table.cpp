@@ -2,6 +2,7 @@
 
 #include "engine/program/codecs.h"
 #include "engine/program/column_type.h"
+#include "engine/program/padded_keys.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 #include "tessdb/limits.h"
@@ -60,6 +61,35 @@ bool SqlTable::has_ready_index(std::string_view name) const {
          std::ranges::any_of(get_schema().unique_keys, is_match);
 }
 
+bool SqlTable::may_have_padding(std::uint16_t column_index) const {
+  return char_padding && columns[column_index].type.id == SqlTypeId::kChar &&
+         (!char_padding->lengths.contains(column_index) ||
+          find_padded_lengths(column_index) != nullptr);
+}
+
+const CharPadding::LengthSet* SqlTable::find_padded_lengths(std::uint16_t column_index) const {
+  if (!char_padding) {
+    return nullptr;
+  }
+  const auto entry = char_padding->lengths.find(column_index);
+  return entry == char_padding->lengths.end() || entry->second.empty() ? nullptr : &entry->second;
+}
+
+bool SqlTable::has_partly_padded_keys() const {
+  std::size_t char_column_count = 0;
+  bool has_padding = false;
+  for (const std::uint16_t column_index : definition->key_columns) {
+    const SqlType type = columns[column_index].type;
+    const CharPadding::LengthSet* lengths = find_padded_lengths(column_index);
+    if (lengths != nullptr && *lengths != CharPadding::LengthSet{type.precision.value_or(0)}) {
+      return true;
+    }
+    has_padding |= lengths != nullptr;
+    char_column_count += type.id == SqlTypeId::kChar ? 1 : 0;
+  }
+  return has_padding && char_column_count > 1;  // The cluster pads all columns or none.
+}
+
 std::uint16_t SqlTable::resolve_column(std::string_view name) const {
   const std::optional<std::uint16_t> index = definition->find_column(name);
   if (!index || name == kRowIdColumn) {
@@ -85,12 +115,23 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
   for (std::size_t index = 0; index < snapshot.tables.size(); ++index) {
     const TableSchema& schema = snapshot.tables[index];
     const std::uint64_t sequence_id = snapshot.sequence_ids.at(index);
+    const bool may_have_padding =
+        snapshot.untrimmed_tables.contains(schema.name) && !list_char_columns(schema).empty();
     const auto known = tables_.find(schema.name);
     const bool is_unchanged =
         known != tables_.end() && known->second->sequence_id == sequence_id &&
+        (known->second->char_padding ? known->second->char_padding->table_id == snapshot.table_ids.at(index)
+                                     : !may_have_padding) &&
         encode_to_string(known->second->get_schema()) == encode_to_string(schema);
-    tables[schema.name] =
-        is_unchanged ? known->second : std::make_shared<const SqlTable>(schema, sequence_id);
+    if (is_unchanged) {
+      tables[schema.name] = known->second;
+      continue;
+    }
+    auto table = std::make_shared<SqlTable>(schema, sequence_id);
+    if (may_have_padding) {
+      table->char_padding = std::make_shared<CharPadding>(*table->definition, snapshot.table_ids.at(index));
+    }
+    tables[schema.name] = std::move(table);
   }
   tables_ = std::move(tables);
   version_ = snapshot.version;
@@ -125,6 +166,15 @@ SqlTablePointer SchemaCache::find_index_owner(std::string_view name) const {
     }
   }
   return nullptr;
+}
+
+bool SchemaCache::is_table_or_key_name(std::string_view name, std::string_view table_name) const {
+  return std::ranges::any_of(tables_, [&](const auto& entry) {
+    const SqlTable& table = *entry.second;
+    return entry.first != table_name && !table.is_staged() &&
+           (entry.first == name ||
+            (!table.has_hidden_key() && table.get_primary_key_name() == name));
+  });
 }
 
 SqlTablePointer SchemaCache::resolve_table(const ParseNode& relation) const {

@@ -5,6 +5,7 @@
 
 #include "engine/program/staged_table_name.h"
 #include "engine/program/table.h"
+#include "gateway/catalog/char_padding.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/types/sql_type.h"
 #include "tessdb/async_client.h"
@@ -22,7 +23,7 @@ struct SqlColumn {
   SqlType type;
 };
 
-// A table as SQL sees it. Immutable.
+// A table as SQL sees it. Immutable, except for `char_padding`.
 struct SqlTable {
   explicit SqlTable(const TableSchema& schema, std::uint64_t sequence_id = 0);
 
@@ -43,6 +44,13 @@ struct SqlTable {
   }
   // Returns the columns that SQL knows as the primary key, or else the hidden key.
   [[nodiscard]] const std::vector<std::uint16_t>& get_primary_key_columns() const;
+  [[nodiscard]] bool has_unknown_padding() const { return char_padding && !char_padding->is_known; }
+  // Returns true if stored values of the column can have trailing spaces that SQL must ignore.
+  [[nodiscard]] bool may_have_padding(std::uint16_t column_index) const;
+  // Returns the lengths of such values in a column of a key or an index, or null if it has none.
+  [[nodiscard]] const CharPadding::LengthSet* find_padded_lengths(std::uint16_t column_index) const;
+  // Returns true if a primary key has a form that the cluster does not try by itself.
+  [[nodiscard]] bool has_partly_padded_keys() const;
   // Both throw SqlError. The second rejects duplicates, and returns all columns for no names.
   [[nodiscard]] std::uint16_t resolve_column(std::string_view name) const;
   [[nodiscard]] std::vector<std::uint16_t> resolve_columns(
@@ -54,6 +62,7 @@ struct SqlTable {
   std::vector<SqlColumn> columns;
   std::vector<std::uint16_t> visible_columns;
   std::vector<std::uint16_t> unique_columns;  // Those of all unique keys, in ascending order.
+  std::shared_ptr<CharPadding> char_padding;  // Null unless an earlier release wrote the table.
 };
 
 using SqlTablePointer = std::shared_ptr<const SqlTable>;
@@ -80,6 +89,8 @@ class SchemaCache {
   void check_current(const SqlTable& table) const;
   // Returns the real table that has an index or a unique key with this name, or null.
   [[nodiscard]] SqlTablePointer find_index_owner(std::string_view name) const;
+  // Returns true if a table other than `table_name` has this name, or a primary key with it.
+  [[nodiscard]] bool is_table_or_key_name(std::string_view name, std::string_view table_name) const;
   // `relation` is a RangeVar. Only redirect_table leads to a staged table. Throws SqlError.
   [[nodiscard]] SqlTablePointer resolve_table(const ParseNode& relation) const;
 

@@ -185,7 +185,7 @@ class TableBuilder {
     }
     return generate_object_name(
         schema_.name, constraint.columns, suffix, [&](const std::string& name) {
-          return other_tables_.find_index_owner(name) || !constraint_names_.insert(name).second;
+          return other_tables_.find_index_owner(name) || other_tables_.is_table_or_key_name(name, schema_.name) || !constraint_names_.insert(name).second;
         });
   }
 

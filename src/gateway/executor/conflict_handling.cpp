@@ -52,6 +52,14 @@ std::optional<PrimaryKey> TableExecutor::find_unique_conflict() {
     if (std::optional<PrimaryKey> key = read_row(std::move(verifications))) {
       return key;
     }
+    if (std::ranges::count(plan_.padded_unique_keys, finder.unique_key_index) > 0) {
+      flush_steps(Mode::kDryRun);
+      std::vector<PrimaryKey> owners = find_padded_duplicates(
+          finder.unique_key_index, RowView(row_).subspan(plan_.variable_offset));
+      if (!owners.empty()) {
+        return std::move(owners.front());
+      }
+    }
   }
   return std::nullopt;
 }

@@ -7,6 +7,47 @@ namespace {
 
 using Mode = SqlTransaction::Mode;
 
+// Computing a value or a very wide row can fail.
+bool has_infallible_values(const OutputPlan& output) {
+  return output.values.size() <= kMaxBufferedRowBytes / kMaxRowSize &&
+         std::ranges::all_of(output.values, [](const auto& value) {
+           return value->kind == SqlExpression::Kind::kColumn;
+         });
+}
+
+// Returns true if `query` only passes on or aggregates the result of a WITH query, and cannot fail.
+bool is_infallible_summary(const Query& query) {
+  const OutputPlan& output = query.output;
+  const auto is_infallible = [](const Aggregate& aggregate) {
+    const SqlExpression& argument = *aggregate.argument;
+    const bool can_overflow =
+        aggregate.kind == AggregateKind::kSum && !argument.type.is_integer() &&
+        (argument.type.id != SqlTypeId::kNumeric ||
+         argument.type.precision.value_or(kMaxDecimalDigitCount) > kMaxDecimalDigitCount / 2);
+    return !aggregate.is_distinct && !can_overflow &&
+           (argument.kind == SqlExpression::Kind::kColumn ||
+            argument.kind == SqlExpression::Kind::kLiteral);
+  };
+  return !query.write && query.filter.empty() && query.sources.size() == 1 &&
+         !query.sources[0].read && query.sources[0].join_filter.empty() &&
+         output.group_keys.empty() && output.group_filter.empty() && !output.is_distinct &&
+         output.sort_keys.empty() && !output.limit && !output.offset &&
+         has_infallible_values(output) &&
+         output.aggregates.size() < kMaxBufferedRowBytes / kMaxRowSize &&
+         std::ranges::all_of(output.aggregates, is_infallible);
+}
+
+// Returns true if nothing can fail after the write of `query`, so that it needs no dry run.
+bool can_commit_with_write(const Plan& plan, const Query& query) {
+  if (query.write->has_gateway_checks() || !has_infallible_values(query.output)) {
+    return false;
+  }
+  // Every insert between a dry run and the commit would conflict with a range write.
+  return &query == &plan.get_main_query() ||
+         (&query + 1 == &plan.get_main_query() && !query.write->access.is_in_one_partition() &&
+          is_infallible_summary(plan.get_main_query()));
+}
+
 class PlanExecutor {
  public:
   PlanExecutor(const Plan& plan, const ExecutionContext& context)
@@ -18,6 +59,9 @@ class PlanExecutor {
       RowBuffer rows(query.output.columns.size());
       run_query(query, [&](RowView row) {
         rows.add_row(row);
+        if (context_.transaction.get_commit_epoch()) {
+          return;
+        }
         check_buffer_size(rows.get_byte_count(), "a WITH query");
         check_buffer_size(result_bytes + rows.get_byte_count(), "the WITH clause",
                           kMaxWithQueryBytes);
@@ -115,7 +159,9 @@ class PlanExecutor {
     for (std::size_t input_index = 0; input_index < inputs.size(); ++input_index) {
       row.assign(inputs[input_index].begin(), inputs[input_index].end());
       for (std::size_t index = 0; index < result.size(); ++index) {
-        context_.task.yield_periodically();
+        if (!context_.transaction.get_commit_epoch()) {
+ context_.task.yield_periodically();
+}
         std::ranges::copy(result[index], row.begin() + static_cast<std::ptrdiff_t>(source.offset));
         if (!consume(input_index, row)) {
           return;
@@ -143,13 +189,7 @@ class PlanExecutor {
     if (!executor.has_added_step()) {
       query.write->operation->check_constants(context_.evaluator);
     }
-    // Computing a value or a very wide row can fail, which must not happen after the commit.
-    const bool commits = context_.ends_transaction && &query == &plan_.get_main_query() &&
-                         query.write->time_zone_checks.empty() &&
-                         query.output.values.size() <= kMaxBufferedRowBytes / kMaxRowSize &&
-                         std::ranges::all_of(query.output.values, [](const auto& value) {
-                           return value->kind == SqlExpression::Kind::kColumn;
-                         });
+    const bool commits = context_.ends_transaction && can_commit_with_write(plan_, query);
     executor.flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
   }
 
@@ -242,6 +282,7 @@ std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, Ro
   if (has_write && context.ends_transaction) {
     context.transaction.commit();
   }
+  context.transaction.admit_writers();  // The client may fetch slowly.
   for (std::size_t index = 0; index < rows.size(); ++index) {
     sink(rows[index]);
   }
@@ -259,7 +300,7 @@ std::uint64_t execute_insertions(const Plan& plan, const ExecutionContext& conte
   for (; read_record(); ++row_count) {
     executor.add_insertion(0, query.inserted_rows[0]);
   }
-  const bool commits = context.ends_transaction && query.write->time_zone_checks.empty();
+  const bool commits = context.ends_transaction && !query.write->has_gateway_checks();
   executor.flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
   if (context.ends_transaction) {
     context.transaction.commit();

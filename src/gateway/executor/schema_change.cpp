@@ -59,15 +59,20 @@ void check_change_result(const CatalogChange& change, const TransactionResult& r
 
 }  // namespace
 
-Epoch change_schema(const CatalogChange& change, ClusterContext& cluster, SessionTask& task,
-                    bool waits_for_durability) {
-  task.check_interrupts();
-  task.check_access();
-  const auto result = task.wait_for_callback<TransactionResult>(
+TransactionResult submit_change(const CatalogChange& change, ClusterContext& cluster,
+                                SessionTask& task) {
+  return task.wait_for_callback<TransactionResult>(
       [&](auto callback) {
         std::visit(ChangeSubmitter{cluster.client, std::move(callback)}, change);
       },
       SessionTask::Interruptible::kNo);
+}
+
+Epoch change_schema(const CatalogChange& change, ClusterContext& cluster, SessionTask& task,
+                    bool waits_for_durability) {
+  task.check_interrupts();
+  task.check_access();
+  const TransactionResult result = submit_change(change, cluster, task);
   check_change_result(change, result);
   cluster.schema.mark_outdated();
   if (waits_for_durability) {

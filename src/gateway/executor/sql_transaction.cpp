@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "gateway/executor/unordered_reads.h"
+#include "gateway/runtime/reply_reservation.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
@@ -43,6 +44,14 @@ bool is_revealing_error(const Selection& selection, const TransactionResult& res
   return result.get_code() == kDuplicateKey ||
          (selection[index].step->is_observation &&
           (std::ranges::count(kValueErrors, result.get_code()) > 0 || exceeds_row_limit(result)));
+}
+
+std::vector<Footprint> list_exclusion_keys(std::span<const SqlTable* const> tables) {
+  std::vector<Footprint> keys;
+  for (const SqlTable* table : tables) {
+    keys.push_back(~get_table_footprint(*table));
+  }
+  return keys;
 }
 
 // Sets Step::last_unique_update_offset.
@@ -89,7 +98,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   steps_.check_size();
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
-                                    : evaluate_new_steps(first_index);
+                                    : order_large_read(evaluate_new_steps(first_index));
   if (can_outlive_error_ && is_revealing_error(evaluation.selection, evaluation.result)) {
     throw_validated_error(evaluation, first_index);
   }
@@ -168,12 +177,17 @@ bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<Footprint> key
     return false;
   }
   const auto [entry, is_new] = table_locks_.try_emplace(
-      get_table_footprint(table), cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
+      get_table_footprint(table), cluster_.row_locks, RowLockTable::Mode::kCommit, task_,
+      RowLockTable::Scope::kTable);
   if (is_new) {
     // A waiting range write may depend on a session that waits for this one's rows.
     entry->second.acquire_locks({entry->first}, table_locks_.size() > 1);
   }
   return row_locks_.acquire_locks(std::move(keys));
+}
+
+void SqlTransaction::exclude_writers(std::span<const SqlTable* const> tables) {
+  write_exclusion_.emplace(cluster_.row_locks, list_exclusion_keys(tables), task_);
 }
 
 void SqlTransaction::confirm_tables() {
@@ -235,6 +249,22 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(std::size_t first_
     snapshot_.advance_to(result);
   }
   return complete;
+}
+
+SqlTransaction::Evaluation SqlTransaction::order_large_read(Evaluation unordered) {
+  const TransactionResult& result = unordered.result;
+  if (!result.has_results() || !is_large_unordered_read(steps_, result[result.size() - 1])) {
+    return unordered;
+  }
+  Step& step = *unordered.selection.back().step;
+  TemplatePointer unordered_operation = std::exchange(step.operation, make_ordered_template(step));
+  Evaluation ordered = evaluate_new_steps(step.index);
+  if (ordered.result.is_ok()) {
+    return ordered;
+  }
+  // It examines more rows, so it can exceed a limit or fail on a row that the statement omits.
+  step.operation = std::move(unordered_operation);
+  return unordered;
 }
 
 // The home's rows are never locked across the network, so a commit chooses the most contended key.
@@ -308,6 +338,9 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
       request.tables.push_back(step.table.get());
     }
     request.has_write |= step.is_write();
+    const std::size_t result_size = step.compute_max_result_size();
+    request.max_reply_bytes = std::min(request.max_reply_bytes + result_size, kMaxResultsSize);
+    request.returns_new_values |= selected.is_new() && result_size > 0;
     if (step.is_write() && mode == Mode::kCommit) {
       step.is_range() ? request.written_tables.push_back(get_table_footprint(*step.table))
                       : request.written_keys.push_back(step.lock_key);
@@ -323,7 +356,14 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
                                                  TransactionOptions options) {
   const bool has_write = request.has_write || id_;
   const bool is_commit = has_write && mode == Mode::kCommit;
-  RowLockSet range_locks(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_);
+  RowLockSet exclusion_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
+  // The owner of an exclusion may be waiting for this transaction's locks.
+  if (is_commit && cluster_.row_locks.has_write_exclusions() && table_locks_.empty() &&
+      !write_exclusion_) {
+    exclusion_locks.acquire_locks(list_exclusion_keys(request.tables));
+  }
+  RowLockSet range_locks(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_,
+                         RowLockTable::Scope::kTable);
   for (const Footprint table : request.written_tables) {
     table_locks_.erase(table);
     cluster_.row_locks.wait_for_current_holders(table, task_);
@@ -336,6 +376,8 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   if (request.is_wide) {
     admission.acquire_locks({cluster_.wide_request_count++ % kWideRequestQueueCount});
   }
+  const ReplyReservation reservation(request.max_reply_bytes,
+                                     !is_commit || !request.returns_new_values, task_);
   options.waits_for_durability = is_commit && waits_for_durability_;
   options.id = is_commit ? id_ : std::nullopt;
   options.is_dry_run = has_write && !is_commit;
@@ -353,8 +395,12 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     // Cancelling a commit would only turn its outcome into an unknown one.
     auto result = task_.wait_for_callback<TransactionResult>(
         [&](auto callback) {
-          cluster_.client.execute_async(request.program, request.parameters, options,
-                                        std::move(callback));
+          cluster_.client.execute_async(
+              request.program, request.parameters, options,
+              [is_commit, callback = std::move(callback)](const TransactionResult& reply) {
+                const Status status = is_commit ? Status() : check_reply_memory(reply);
+                status.is_ok() ? callback(reply) : callback(TransactionResult(status));
+              });
         },
         SessionTask::Interruptible{!is_commit});
     if (is_commit && result.is_ok()) {

@@ -31,6 +31,8 @@ class SqlTransaction {
     std::vector<Footprint>
         written_tables{};  // Of range writes, which wait for all of their row locks.
     bool is_wide = false;  // It validates so many steps that it waits for its turn.
+    std::size_t max_reply_bytes = 0;
+    bool returns_new_values = false;  // The session keeps the reply while its client fetches.
   };
 
   SqlTransaction(ClusterContext& cluster, SessionTask& task);
@@ -52,6 +54,9 @@ class SqlTransaction {
   std::optional<Epoch> commit_and_restart();
   // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
   bool lock_rows(const SqlTable& table, std::vector<Footprint> keys);
+  // Delays this gateway's other commits that involve `tables`, until admit_writers.
+  void exclude_writers(std::span<const SqlTable* const> tables);
+  void admit_writers() { write_exclusion_.reset(); }
 
   // `can_outlive_error` says that the transaction may continue after an error of the statement,
   // which is then a result like any other.
@@ -106,6 +111,8 @@ class SqlTransaction {
   // sql_transaction.cpp
   // Makes a dry run of the steps from `first_index` on, which are new.
   Evaluation evaluate_new_steps(std::size_t first_index);
+  // Repeats a large unordered read in the order of the primary key, which all replicas share.
+  Evaluation order_large_read(Evaluation unordered);
   void record_results(const Evaluation& evaluation, Mode mode, ResultVisitor visit);
   std::uint32_t choose_home(const Selection& selection, Mode mode);
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
@@ -149,6 +156,7 @@ class SqlTransaction {
   std::span<const SqlTablePointer> unconfirmed_tables_;
   RowLockSet row_locks_;
   std::map<Footprint, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
+  std::optional<WriteExclusion> write_exclusion_;
   std::optional<TransactionId> id_;              // From get_or_create_id.
   std::optional<TransactionId> last_commit_id_;
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "engine/program/key_encoding.h"
+#include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -120,7 +121,8 @@ Step::Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluat
     add_unique_footprints(plan, row, *this);
   }
   is_observation = plan.kind != StatementKind::kInsert || operation != plan.operation;
-  if (plan.row_count_probe && operation == plan.operation) {
+  // All partitions share the limits of a range read, whereas each has its own for a range write.
+  if (plan.row_count_probe && operation == plan.operation && !is_range()) {
     probe = plan.row_count_probe;
   }
 }
@@ -170,6 +172,18 @@ std::size_t Step::get_byte_count() const {
     byte_count += std::max(sizeof(std::int64_t), value.get_view().get_string_size());
   }
   return byte_count;
+}
+
+std::size_t Step::compute_max_result_size() const {
+  const Operation& source = operation->operation;
+  const std::size_t key_value_count =
+      (adds_unique_entries ? table->definition->key_columns.size() : 0) +
+      (updates_unique_columns ? changed_unique_columns.size() : 0);
+  if (!fingerprint.empty() ||
+      (!source.returns_all_columns && source.returned_values.size() <= key_value_count)) {
+    return fingerprint.size();
+  }
+  return is_range() || source.key.kind == KeyKind::kPrefix ? kMaxResultsSize : kMaxRowSize;
 }
 
 std::optional<std::string> encode_key(RowView row, std::size_t offset,

@@ -33,6 +33,8 @@ struct Step {
   [[nodiscard]] bool is_write() const { return !provided.empty(); }
   [[nodiscard]] bool is_range() const { return operation->operation.key.kind == KeyKind::kRange; }
   [[nodiscard]] std::size_t get_byte_count() const;
+  // Returns an upper bound of the size of its result, without the keys that only the gateway uses.
+  [[nodiscard]] std::size_t compute_max_result_size() const;
 
   SqlTablePointer table;
   TemplatePointer operation;

@@ -43,6 +43,9 @@ void TableExecutor::add_insertion(std::size_t input_index, const ExpressionList&
   for (const std::uint16_t column_index : table_.key_columns) {
     key.emplace_back(row_[plan_.variable_offset + column_index]);
   }
+  if (plan_.target.table->char_padding && plan_.target.table->has_partly_padded_keys()) {
+    key = find_stored_key(std::move(key));
+  }
   if (plan_.conflict) {
     return add_conflict_handling_step(key);
   }
@@ -78,6 +81,7 @@ void TableExecutor::flush_steps(Mode mode) {
   step_inputs_.clear();
   pending_keys_.clear();
   pending_footprints_.clear();
+  check_padded_duplicates();
   if (transaction.lock_rows(*plan_.target.table, std::exchange(read_rows_, {}))) {
     throw StatementConflict("a row may have changed before it was locked");
   }
@@ -115,6 +119,8 @@ void TableExecutor::scan_snapshot() {
                          ? step.deferred_error->error
                          : error);
     }
+    // The client library keeps a page of each partition while the session waits for its client.
+    check_free_memory(page.rows.get_fingerprint().data.size() * cluster.partition_count);
   } while (consume_result(0, page.rows) && !page.is_last);
 }
 
@@ -155,6 +161,10 @@ bool TableExecutor::consume_result(std::size_t input_index, const OperationResul
           result_values_[row_index * result.get_value_count() + index];
     }
     evaluate_checks(plan_.time_zone_checks, result_row_);
+    if (!plan_.padded_unique_keys.empty()) {
+      const auto columns = RowView(result_row_).subspan(plan_.target.offset, table_.schema.columns.size());
+      unchecked_rows_.emplace_back(columns.begin(), columns.end());
+    }
     if (locks_rows_ && plan_.access.kind != KeyKind::kPrimary) {
       read_rows_.push_back(get_row_footprint(plan_, result_row_));
     }
@@ -200,6 +210,11 @@ std::vector<Value> TableExecutor::list_key_values(const KeyColumn& column) {
     append_grouping_key(key, value);
     return !seen_keys.emplace(key.get_view()).second;
   });
+  for (std::size_t index = values.size(); column.padded_lengths != nullptr && index-- > 0;) {
+    std::ranges::move(list_padded_forms(values[index], column.padded_lengths),
+                      std::back_inserter(values));
+    check_transaction_size(values.size(), 0);
+  }
   return values;
 }
 

@@ -60,6 +60,20 @@ class TableExecutor {
   std::vector<PrimaryKey> list_candidates(const UniqueKeyFinder& finder);
   std::optional<std::vector<Value>> read_row(std::vector<Step> steps);
 
+  // padded_keys.cpp
+  // Returns the forms of `value` with trailing spaces whose lengths are among `lengths`.
+  static std::vector<Value> list_padded_forms(const Value& value,
+                                              const CharPadding::LengthSet* lengths);
+  // Returns the other forms in which `columns` may store the trimmed `values`.
+  [[nodiscard]] ValueRows list_padded_keys(const std::vector<std::uint16_t>& columns,
+                                           std::vector<Value> values) const;
+  // Returns the form in which a row has `key` with trailing spaces, or else `key`.
+  PrimaryKey find_stored_key(PrimaryKey key);
+  // Returns the rows that store a unique key value of `row` with trailing spaces.
+  std::vector<PrimaryKey> find_padded_duplicates(std::size_t unique_key_index, RowView row);
+  // Throws 23505 if one of `unchecked_rows_` has such a duplicate.
+  void check_padded_duplicates();
+
   // conflict_handling.cpp
   void add_conflict_handling_step(const PrimaryKey& proposed_key);
   std::optional<PrimaryKey> find_unique_conflict();
@@ -85,6 +99,7 @@ class TableExecutor {
   std::size_t byte_count_ = 0;
   std::set<std::string> selected_keys_;
   std::vector<Footprint> read_rows_;  // To lock.
+  ValueRows unchecked_rows_;  // For TableOperation::padded_unique_keys.
 
   // For ON CONFLICT.
   std::vector<std::string> pending_keys_;  // Parallel to `steps_`.

@@ -43,9 +43,7 @@ Step make_ordered_read(Step range, std::vector<ResultRow> rows) {
   for (auto& [key, row] : rows_by_key) {
     rows.push_back(std::move(row));
   }
-  Operation read = range.operation->operation;
-  read.key = by_key_range();
-  range.operation = range.operation->replace_operation(std::move(read));
+  range.operation = make_ordered_template(range);
   set_expected_rows(range, rows);
   return range;
 }
@@ -70,22 +68,44 @@ std::vector<Step> make_keyed_reads(const Step& range, const std::vector<ResultRo
   return reads;
 }
 
+bool is_unordered_range(const Step& step) {
+  return step.is_range() && step.operation->operation.key.unique_key == kUnorderedIndexName;
+}
+
+bool has_reached_limit(const Step& range, const OperationResult& result) {
+  const Value& row_limit =
+      range.values[range.operation->operation.row_limit.get_nodes().front().index];
+  return std::cmp_greater_equal(result.get_row_count(), row_limit.get_int64());
+}
+
 }  // namespace
+
+TemplatePointer make_ordered_template(const Step& range) {
+  Operation read = range.operation->operation;
+  read.key = by_key_range();
+  return range.operation->replace_operation(std::move(read));
+}
+
+bool is_large_unordered_read(const StepList& steps, const OperationResult& result) {
+  const Step& range = steps.get_steps_from(0).back();
+  if (!is_unordered_range(range) || !has_reached_limit(range, result)) {
+    return false;
+  }
+  const std::size_t read_size =
+      range.operation->encoding.size() + range.get_byte_count() - range.fingerprint.size();
+  return result.get_row_count() * read_size > kMaxKeyedReadBytes ||
+         result.get_row_count() + steps.get_validation_count() > kMaxOperationCount;
+}
 
 void replace_unordered_read(StepList& steps, const OperationResult& result) {
   const std::size_t index = steps.size() - 1;
   const Step& range = steps.get_steps_from(index).front();
-  const Operation& operation = range.operation->operation;
-  if (!range.is_range() || operation.key.unique_key != kUnorderedIndexName || !result.has_row()) {
+  if (!is_unordered_range(range) || !result.has_row()) {
     return;
   }
-  const Value& row_limit = range.values[operation.row_limit.get_nodes().front().index];
-  const std::size_t read_size =
-      range.operation->encoding.size() + range.get_byte_count() - range.fingerprint.size();
-  if (std::cmp_less(range.row_count, row_limit.get_int64())) {
+  if (!has_reached_limit(range, result)) {
     steps.add_step(make_ordered_read(steps.remove_steps(index).front(), result.get_rows()));
-  } else if (range.row_count * read_size <= kMaxKeyedReadBytes &&
-             range.row_count + steps.get_validation_count() <= kMaxOperationCount) {
+  } else if (!is_large_unordered_read(steps, result)) {
     for (Step& read : make_keyed_reads(steps.remove_steps(index).front(), result.get_rows())) {
       steps.add_step(std::move(read));
     }

@@ -8,4 +8,10 @@ namespace tessdb::gateway {
 // the last of `steps` is such a range, replaces it by reads that validate its `result` anywhere.
 void replace_unordered_read(StepList& steps, const OperationResult& result);
 
+// Returns true if the last of `steps` is an unordered range whose `result` is too large for
+// replace_unordered_read.
+bool is_large_unordered_read(const StepList& steps, const OperationResult& result);
+// Returns the operation of the unordered `range` in the order of the primary key.
+TemplatePointer make_ordered_template(const Step& range);
+
 }  // namespace tessdb::gateway

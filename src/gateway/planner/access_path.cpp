@@ -109,6 +109,13 @@ class PathFinder {
       column = column->operands[0];
       value = make_function(SqlFunction::kToExactInteger, SqlTypeId::kInt8, {value});
     }
+    const CharPadding::LengthSet* padded_lengths = nullptr;
+    if (is_equality && column->is_operator(Opcode::kTrimSpaces) &&
+        is_target_column(column->operands[0])) {
+      padded_lengths =
+          target_.table->find_padded_lengths(column->operands[0]->index - target_.offset);
+      column = padded_lengths != nullptr ? relabel_type(column->operands[0], column->type) : column;
+    }
     if (!is_target_column(column) || !is_known(value)) {
       return std::nullopt;
     }
@@ -125,7 +132,7 @@ class PathFinder {
     }
     const Relation bound = is_greater == is_column_left ? Relation::kAtLeast : Relation::kAtMost;
     return ColumnConstraint{is_equality ? Relation::kOneOf : bound,
-                            {static_cast<std::uint16_t>(column->index - target_.offset), {value}},
+                            {static_cast<std::uint16_t>(column->index - target_.offset), {value}, padded_lengths},
                             is_exclusive};
   }
 
@@ -144,11 +151,13 @@ class PathFinder {
   }
 
   // Finds the values of the longest prefix of `columns`, and the bounds of the next column.
-  [[nodiscard]] AccessPath match_columns(std::span<const std::uint16_t> columns) const {
+  [[nodiscard]] AccessPath match_columns(std::span<const std::uint16_t> columns,
+ bool is_index = false) const {
     AccessPath path;
     for (; !columns.empty(); columns = columns.subspan(1)) {
       const ColumnConstraint* constraint = find_constraint(columns[0], Relation::kOneOf);
-      if (constraint == nullptr) {
+      // The cluster trims the prefix of an index range.
+      if (constraint == nullptr || (is_index && constraint->column.padded_lengths != nullptr)) {
         path.lower_bound = find_bound(columns[0], Relation::kAtLeast);
         path.upper_bound = find_bound(columns[0], Relation::kAtMost);
         break;
@@ -218,7 +227,7 @@ class PathFinder {
     if (!schema.is_ready || (is_partial && !is_implied(schema.predicate))) {
       return {};
     }
-    AccessPath path = match_columns(table_.indexes[index_number].columns);
+    AccessPath path = match_columns(table_.indexes[index_number].columns, true);
     path.kind = KeyKind::kRange;
     path.index_number = index_number;
     path.fallback = AccessPolicy::kNoIndex;
@@ -243,6 +252,13 @@ ExpressionPointer TableReference::reference_column(std::uint16_t column_index) c
   return make_column(source, offset + column_index, column.type, column.name);
 }
 
+ExpressionPointer TableReference::reference_value(std::uint16_t column_index) const {
+  ExpressionPointer value = reference_column(column_index);
+  return table->may_have_padding(column_index)
+             ? make_operator(Opcode::kTrimSpaces, value->type, {value})
+             : value;
+}
+
 ExpressionPointer TableReference::import_condition(const Expression& condition,
                                                    std::size_t row_offset) const {
   return import_expression(condition, [&](const ExpressionNode& node) {
@@ -253,7 +269,8 @@ ExpressionPointer TableReference::import_condition(const Expression& condition,
 
 bool AccessPath::has_several_keys() const {
   return std::ranges::any_of(key_columns, [](const KeyColumn& column) {
-    return column.values.size() > 1 || column.values[0]->type.is_array;
+    return column.values.size() > 1 || column.values[0]->type.is_array ||
+ column.padded_lengths != nullptr;
   });
 }
 

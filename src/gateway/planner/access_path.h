@@ -10,6 +10,8 @@ namespace tessdb::gateway {
 struct TableReference {
   [[nodiscard]] const Table& get_definition() const { return *table->definition; }
   [[nodiscard]] ExpressionPointer reference_column(std::uint16_t column_index) const;
+  // Like reference_column, but without the trailing spaces that a stored char value may have.
+  [[nodiscard]] ExpressionPointer reference_value(std::uint16_t column_index) const;
   // Converts a check or an index predicate, for the row whose columns start at `row_offset`.
   [[nodiscard]] ExpressionPointer import_condition(const Expression& condition,
                                                    std::size_t row_offset) const;
@@ -22,6 +24,8 @@ struct TableReference {
 struct KeyColumn {
   std::uint16_t column_index = 0;
   ExpressionList values;  // An array stands for its elements.
+  // If not null, each value also stands for its forms with trailing spaces up to these lengths.
+  const CharPadding::LengthSet* padded_lengths = nullptr;
 };
 
 struct KeyBound {

@@ -61,7 +61,7 @@ TableReference FromClause::open_table(const ParseNode& relation) {
 void FromClause::declare_table(const TableReference& table, const ParseNode& relation) {
   NamedValues columns;
   for (const std::uint16_t index : table.table->visible_columns) {
-    columns.push_back({table.table->columns[index].name, table.reference_column(index)});
+    columns.push_back({table.table->columns[index].name, table.reference_value(index)});
   }
   scope_.add_relation(get_alias(relation), std::move(columns));
 }
@@ -284,7 +284,7 @@ bool FromClause::is_determined_by(const SqlExpression& column, const ExpressionL
   const TableReference& table = item->draft->result.target;
   return std::ranges::all_of(table.table->get_primary_key_columns(), [&](std::uint16_t index) {
     return std::ranges::any_of(keys, [&](const ExpressionPointer& key) {
-      return is_same_expression(*key, *table.reference_column(index));
+      return is_same_expression(*key, *table.reference_value(index));
     });
   });
 }

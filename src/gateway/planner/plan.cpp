@@ -41,6 +41,22 @@ bool Plan::has_write() const {
 
 bool Plan::locks_rows() const { return std::ranges::any_of(queries, &Query::locks_rows); }
 
+std::vector<const SqlTable*> Plan::list_range_tables() const {
+  std::vector<const SqlTable*> range_tables;
+  const auto add_table = [&](const std::optional<TableOperation>& operation) {
+    if (operation && !operation->access.is_in_one_partition()) {
+      range_tables.push_back(operation->target.table.get());
+    }
+  };
+  for (const Query& query : queries) {
+    for (const Source& source : query.sources) {
+      add_table(source.read);
+    }
+    add_table(query.write);
+  }
+  return range_tables;
+}
+
 bool is_plannable(const ParseNode& statement) {
   const std::string_view type = statement.get_type();
   return type == "SelectStmt" || type == "InsertStmt" || type == "UpdateStmt" ||

@@ -69,6 +69,8 @@ struct Plan {
   [[nodiscard]] const Query& get_main_query() const { return queries.back(); }
   [[nodiscard]] bool has_write() const;
   [[nodiscard]] bool locks_rows() const;
+  // Returns the tables of which it reads or writes a range of an index, or all rows.
+  [[nodiscard]] std::vector<const SqlTable*> list_range_tables() const;
   void add_fallback(AccessPolicy policy) { fallback = std::min(fallback.value_or(policy), policy); }
 
   std::vector<Query> queries;  // They run in this order.

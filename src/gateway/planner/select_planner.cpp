@@ -74,7 +74,7 @@ void QueryPlanner::plan_select(const ParseNode& statement) {
 void QueryPlanner::plan_copy_to(const ParseNode& statement) {
   const TableReference table = from_.add_table(statement["relation"]);
   for (const std::uint16_t index : table.table->resolve_columns(statement.get_names("attlist"))) {
-    add_output_column(table.table->columns[index].name, table.reference_column(index));
+    add_output_column(table.table->columns[index].name, table.reference_value(index));
   }
   finish_select();
 }

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxOperationsPerProgram = 32;
 bool has_single_row(const TableOperation& operation) {
   const AccessPath& access = operation.access;
   return (access.kind == KeyKind::kPrimary || access.kind == KeyKind::kUnique) &&
-         !access.has_several_keys() &&
+         !access.has_several_keys() && !operation.target.table->has_partly_padded_keys() &&
          (!operation.conflict ||
           (operation.finders.empty() && !operation.conflict->existing_row_read));
 }
@@ -25,7 +25,7 @@ std::optional<std::size_t> count_operations(const Query& query) {
       query.inserted_rows.size() > 1 || (query.write && !has_single_row(*query.write))) {
     return std::nullopt;
   }
-  if (query.write && !query.write->time_zone_checks.empty()) {
+  if (query.write && query.write->has_gateway_checks()) {
     return std::nullopt;
   }
   std::size_t count = query.write ? 1 : 0;
@@ -151,9 +151,9 @@ class ProgramBuilder {
   // Returns the condition that the operation has a row.
   Expression add_operation(const TableOperation& plan, bool is_outer = false) {
     const bool is_unique_key = plan.access.kind == KeyKind::kUnique;
-    for (const auto& [column_index, values] : plan.access.key_columns) {
-      row_[(is_unique_key ? plan.variable_offset : plan.target.offset) + column_index] =
-          lower_value(values[0]);
+    for (const KeyColumn& column : plan.access.key_columns) {
+      row_[(is_unique_key ? plan.variable_offset : plan.target.offset) + column.column_index] =
+          lower_value(column.values[0]);
     }
     Operation operation =
         bind_template(plan.conflict ? *plan.conflict->operation : *plan.operation);

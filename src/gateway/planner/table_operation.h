@@ -36,6 +36,11 @@ struct ConflictHandling {
 // in the columns of `target`, and the values of a unique key or the inserted row at
 // `variable_offset`.
 struct TableOperation {
+  // Returns true if the gateway checks the written rows, so that the write needs a dry run.
+  [[nodiscard]] bool has_gateway_checks() const {
+    return !time_zone_checks.empty() || !padded_unique_keys.empty();
+  }
+
   StatementKind kind = StatementKind::kSelect;
   TableReference target;
   std::size_t variable_offset = 0;
@@ -56,6 +61,9 @@ struct TableOperation {
   // The checks that the cluster skips because the session's time zone is not UTC. The executor
   // evaluates them for the returned rows, so the write needs a dry run.
   std::vector<GatewayCheck> time_zone_checks;
+  // The indexes of the written unique keys that have stored values with trailing spaces. The
+  // cluster does not take those for duplicates.
+  std::vector<std::size_t> padded_unique_keys;
 };
 
 struct ColumnAssignment {

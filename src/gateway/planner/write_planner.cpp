@@ -53,6 +53,28 @@ void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
   }
 }
 
+void add_padded_key_checks(OperationDraft& draft) {
+  TableOperation& write = draft.result;
+  const Table& table = write.target.get_definition();
+  for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
+    const std::vector<std::uint16_t>& columns = table.unique_keys[index].columns;
+    const bool is_written =
+        write.kind == StatementKind::kInsert ||
+        std::ranges::find_first_of(columns, write.updated_unique_columns) != columns.end();
+    if (!is_written || std::ranges::none_of(columns, [&](std::uint16_t column_index) {
+          return write.target.table->may_have_padding(column_index);
+        })) {
+      continue;
+    }
+    write.padded_unique_keys.push_back(index);
+    for (const std::vector<std::uint16_t>& key_columns : {columns, table.key_columns}) {
+      for (const std::uint16_t column_index : key_columns) {
+        draft.fetch_columns({write.target.reference_column(column_index)});
+      }
+    }
+  }
+}
+
 // Replaces extract(epoch FROM timestamp) by operators, which the cluster can evaluate.
 ExpressionPointer expand_epoch_functions(const ExpressionPointer& value) {
   using enum SqlTypeId;
@@ -352,6 +374,7 @@ void QueryPlanner::finish_write(OperationDraft draft) {
       draft.result.time_zone_checks.push_back({check.name, condition});
     }
   }
+  add_padded_key_checks(draft);
   query_.write = std::move(draft).build_operation();
 }
 

@@ -40,6 +40,7 @@ struct ClusterContext {
   Metric& error_count =
       metrics.get_counter("gateway_errors_total", "Errors reported to SQL sessions");
   std::uint64_t wide_request_count = 0;
+  std::size_t partition_count = 1;
   SchemaCache schema;
   StagingLeases staging_leases{*this};
   FrequencySketch<4096, 8192> write_frequencies;

@@ -187,6 +187,7 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
   const FileDescriptor client_descriptor(dup(client_->get_descriptor()));
   TESSDB_CHECK(poller_.add_descriptor(client_descriptor, EPOLLIN, nullptr).is_ok());
   TESSDB_CHECK(poller_.add_descriptor(wake_event_, EPOLLIN | EPOLLET, this).is_ok());
+  cluster_.partition_count = client_->get_partition_count();
   TimePoint timer_time = read_clock();
   lease_task_.run();
   while (!lease_task_.is_finished()) {

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <set>
+
 #include "io/poller.h"
 
 namespace tessdb::gateway {
@@ -27,7 +29,7 @@ void RowLockTable::Lock::grant_to(const HolderPointer& holder, Mode mode) {
   owner = holder;
 }
 
-bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task,
+bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, Scope scope, SessionTask& task,
                                 HolderPointer& holder, bool overtakes_waiters) {
   const auto renew_holder = [&] {
     const bool is_renewed = !holder || holder->is_revoked;
@@ -55,7 +57,13 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task,
     return true;
   }
   const auto position = lock.waiters.insert(lock.waiters.end(), &task);
+  {
+    const std::lock_guard awaited_guard(awaited_locks_mutex_);
+    awaited_locks_[&task] = {key, mode};
+  }
   const absl::Cleanup leave_queue = [&] {
+    const std::lock_guard awaited_guard(awaited_locks_mutex_);
+    awaited_locks_.erase(&task);
     lock.waiters.erase(position);
     shard.pass_on_lock(key, lock);
   };
@@ -73,7 +81,12 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, SessionTask& task,
     }
     task.check_interrupts();
     guard.unlock();
-    task.wait_interruptibly(is_first ? lease_end : kNever);
+    if (scope == Scope::kTable) {
+      revoke_deadlocked_holders({key, mode}, task);
+      task.wait_interruptibly(read_clock() + 1ms);
+    } else {
+      task.wait_interruptibly(is_first ? lease_end : kNever);
+    }
     guard.lock();
   }
 }
@@ -94,8 +107,56 @@ void RowLockTable::wait_for_current_holders(std::uint64_t key, SessionTask& task
         holder->is_revoked = true;
       } else {
         holder = nullptr;
+        revoke_deadlocked_holders({key, Mode::kExclusive}, task);
         task.sleep_for(1ms);
       }
+    }
+  }
+}
+
+std::vector<RowLockTable::HolderPointer> RowLockTable::list_conflicting_holders(
+    AwaitedLock request) {
+  std::vector<HolderPointer> holders;
+  Shard& shard = shards_[request.key % shards_.size()];
+  const std::lock_guard guard(shard.mutex);
+  if (const auto entry = shard.locks.find(request.key); entry != shard.locks.end()) {
+    const Lock& lock = entry->second;
+    if (request.mode == Mode::kExclusive) {
+      holders.assign(lock.committers.begin(), lock.committers.end());
+    }
+    holders.push_back(lock.owner);
+  }
+  std::erase_if(holders, [](const HolderPointer& holder) { return !holder || holder->is_revoked; });
+  return holders;
+}
+
+bool RowLockTable::is_waiting_for(const SessionTask* waiter, const SessionTask* blocker) {
+  std::set<const SessionTask*> visited = {waiter};
+  for (std::vector<const SessionTask*> pending = {waiter}; !pending.empty();) {
+    std::unique_lock guard(awaited_locks_mutex_);
+    const auto entry = awaited_locks_.find(pending.back());
+    pending.pop_back();
+    if (entry == awaited_locks_.end()) {
+      continue;
+    }
+    const AwaitedLock request = entry->second;
+    guard.unlock();
+    for (const HolderPointer& holder : list_conflicting_holders(request)) {
+      if (holder->task == blocker) {
+        return true;
+      }
+      if (visited.insert(holder->task).second) {
+        pending.push_back(holder->task);
+      }
+    }
+  }
+  return false;
+}
+
+void RowLockTable::revoke_deadlocked_holders(AwaitedLock request, const SessionTask& task) {
+  for (const HolderPointer& holder : list_conflicting_holders(request)) {
+    if (is_waiting_for(holder->task, &task)) {
+      holder->is_revoked = true;
     }
   }
 }
@@ -138,11 +199,18 @@ bool RowLockSet::acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_w
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   for (const std::uint64_t key : keys) {
-    if (table_.acquire_lock(key, mode_, task_, holder_, overtakes_waiters)) {
+    if (table_.acquire_lock(key, mode_, scope_, task_, holder_, overtakes_waiters)) {
       keys_.push_back(key);
     }
   }
   return keys_.size() > previous_count;
+}
+
+WriteExclusion::WriteExclusion(RowLockTable& table, std::vector<std::uint64_t> keys,
+                               SessionTask& task)
+    : table_(table), locks_(table, RowLockTable::Mode::kExclusive, task) {
+  locks_.acquire_locks(std::move(keys));
+  ++table_.write_exclusion_count_;
 }
 
 }  // namespace tessdb::gateway

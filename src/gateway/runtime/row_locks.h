@@ -23,6 +23,13 @@ class RowLockTable {
     kExclusive,
   };
 
+  enum class Scope : bool {
+    kRow,
+    // It covers rows that its holder does not use. So a holder that waits for a session, directly
+    // or through others, loses it at once when that session needs it.
+    kTable,
+  };
+
   // The locks that were granted to one Holder are revoked together.
   struct Holder {
     const SessionTask* task = nullptr;
@@ -33,14 +40,17 @@ class RowLockTable {
   // Waits in arrival order, unless the lock is free and `overtakes_waiters`.
   // Returns false, without an effect, if `task` owns the lock already.
   // Replaces `holder` if it is null or revoked. Throws 57014 if the statement is cancelled.
-  bool acquire_lock(std::uint64_t key, Mode mode, SessionTask& task, HolderPointer& holder,
-                    bool overtakes_waiters);
+  bool acquire_lock(std::uint64_t key, Mode mode, Scope scope, SessionTask& task,
+                    HolderPointer& holder, bool overtakes_waiters);
   // Waits, without delaying anyone, until those who hold `key` in Mode::kCommit now have released
-  // it. After kLockLease, they lose it.
+  // it. After kLockLease, they lose it. `key` has Scope::kTable.
   void wait_for_current_holders(std::uint64_t key, SessionTask& task);
   void release_lock(std::uint64_t key, Mode mode, const SessionTask& task);
+  [[nodiscard]] bool has_write_exclusions() const { return write_exclusion_count_ > 0; }
 
  private:
+  friend class WriteExclusion;
+
   struct Lock {
     [[nodiscard]] bool is_free(Mode mode) const;
     void grant_to(const HolderPointer& holder, Mode mode);
@@ -59,14 +69,28 @@ class RowLockTable {
     std::unordered_map<std::uint64_t, Lock> locks;
   };
 
+  struct AwaitedLock {
+    std::uint64_t key = 0;
+    Mode mode{};
+  };
+
+  // The next three lock shards, so the caller must not have locked one.
+  std::vector<HolderPointer> list_conflicting_holders(AwaitedLock request);
+  bool is_waiting_for(const SessionTask* waiter, const SessionTask* blocker);
+  void revoke_deadlocked_holders(AwaitedLock request, const SessionTask& task);
+
   std::array<Shard, 256> shards_;
+  std::mutex awaited_locks_mutex_;
+  std::unordered_map<const SessionTask*, AwaitedLock> awaited_locks_;
+  alignas(64) std::atomic<std::uint32_t> write_exclusion_count_ = 0;
 };
 
 // Releases the locks that it has acquired when it is destroyed.
 class RowLockSet {
  public:
-  RowLockSet(RowLockTable& table, RowLockTable::Mode mode, SessionTask& task)
-      : table_(table), mode_(mode), task_(task) {}
+  RowLockSet(RowLockTable& table, RowLockTable::Mode mode, SessionTask& task,
+             RowLockTable::Scope scope = RowLockTable::Scope::kRow)
+      : table_(table), mode_(mode), scope_(scope), task_(task) {}
   RowLockSet(const RowLockSet&) = delete;
   ~RowLockSet();
 
@@ -76,9 +100,22 @@ class RowLockSet {
  private:
   RowLockTable& table_;
   RowLockTable::Mode mode_;
+  RowLockTable::Scope scope_;
   SessionTask& task_;
   RowLockTable::HolderPointer holder_;
   std::vector<std::uint64_t> keys_;
+};
+
+// Exclusive locks that a commit needs to take only while has_write_exclusions().
+class WriteExclusion {
+ public:
+  WriteExclusion(RowLockTable& table, std::vector<std::uint64_t> keys, SessionTask& task);
+  WriteExclusion(const WriteExclusion&) = delete;
+  ~WriteExclusion() { --table_.write_exclusion_count_; }
+
+ private:
+  RowLockTable& table_;
+  RowLockSet locks_;
 };
 
 }  // namespace tessdb::gateway

@@ -11,10 +11,29 @@ namespace {
 
 constexpr std::uint32_t kMaxNameRetryMilliseconds = 250;
 
-// The cluster keeps index names unique only within a table. Returns what undoes `change` if an
-// index of another table has become ready under the same name.
-std::optional<DropIndex> find_name_collision(const CatalogChange& change,
-                                             const SchemaCache& schema) {
+bool adds_index_names(const CatalogChange& change) {
+  if (const auto* creation = std::get_if<CreateTable>(&change)) {
+    return !list_key_names(creation->schema).empty();
+  }
+  const auto* addition = std::get_if<AddUniqueKey>(&change);
+  return addition != nullptr ? !addition->key.is_primary
+                             : std::holds_alternative<CreateIndex>(change);
+}
+
+// The cluster keeps index names unique only within a table. Returns what undoes `change` if another
+// table has got one of its names meanwhile.
+std::optional<CatalogChange> find_name_collision(const CatalogChange& change,
+                                                 const SchemaCache& schema) {
+  if (const auto* creation = std::get_if<CreateTable>(&change)) {
+    const std::string& table = creation->schema.name;
+    for (const std::string& name : list_key_names(creation->schema)) {
+      if (is_name_used_elsewhere(schema, table, name)) {
+        // Another session may have committed rows already.
+        return ReplaceTables{{{.table = table, .requires_empty_table = true}}};
+      }
+    }
+    return std::nullopt;
+  }
   const auto* addition = std::get_if<AddUniqueKey>(&change);
   const DropIndex drop = addition != nullptr ? DropIndex{addition->table, addition->key.name}
                                              : DropIndex{std::get<CreateIndex>(change).table,
@@ -29,7 +48,8 @@ std::optional<DropIndex> find_name_collision(const CatalogChange& change,
       return drop;
     }
   }
-  return std::nullopt;
+  return schema.is_table_or_key_name(drop.name, drop.table) ? std::optional<CatalogChange>(drop)
+                                                            : std::nullopt;
 }
 
 }  // namespace
@@ -43,15 +63,8 @@ bool SqlSession::undo_name_collision(const CatalogChange& change) {
     return false;  // The index exists, so the statement must not fail.
   }
   cluster_.schema.update_tables(*snapshot);
-  const std::optional<DropIndex> drop = find_name_collision(change, cluster_.schema);
-  return drop &&
-         task_
-             .wait_for_callback<TransactionResult>(
-                 [&](auto callback) {
-                   cluster_.client.drop_index_async(drop->table, drop->name, std::move(callback));
-                 },
-                 SessionTask::Interruptible::kNo)
-             .is_ok();
+  const std::optional<CatalogChange> undo = find_name_collision(change, cluster_.schema);
+  return undo && submit_change(*undo, cluster_, task_).is_ok();
 }
 
 std::string SqlSession::execute_definition(const Invocation& invocation) {
@@ -78,11 +91,7 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
     failure = error;
   }
   if (!failure) {
-    const auto* addition = std::get_if<AddUniqueKey>(&*definition.change);
-    const bool adds_index = addition != nullptr
-                                ? !addition->key.is_primary
-                                : std::holds_alternative<CreateIndex>(*definition.change);
-    if (!adds_index || !undo_name_collision(*definition.change)) {
+    if (!adds_index_names(*definition.change) || !undo_name_collision(*definition.change)) {
       return definition.command_tag;
     }
     task_.sleep_for(std::random_device()() % kMaxNameRetryMilliseconds * 1ms);

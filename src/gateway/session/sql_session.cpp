@@ -8,6 +8,7 @@
 
 #include "gateway/catalog/asyncpg_catalog.h"
 #include "gateway/catalog/psql_catalog.h"
+#include "gateway/executor/padding_scan.h"
 #include "gateway/memory_growth.h"
 #include "io/poller.h"
 #include "security/user_store.h"
@@ -20,6 +21,9 @@ constexpr std::size_t kMaxInlineSqlSize = 32 * kKiB;
 constexpr int kImmediateRetryCount = 20;
 // After conflicts for this long, a statement falls back to AccessPolicy::kRangeWrite.
 constexpr Duration kRangeWriteDelay = 100ms;
+// A write without that fallback excludes the gateway's other writers for this many attempts. The
+// first ones can conflict with commits that are in flight already.
+constexpr int kExclusiveAttemptCount = 4;
 
 bool ends_failed_block(const ParseNode& statement) {
   const std::string_view kind =
@@ -196,8 +200,13 @@ std::shared_ptr<const Plan> SqlSession::build_plan(const SqlStatement& statement
          statement.is_confirmed ? statement.parameter_types : statement.declared_types},
         policy);
   };
-  if (!staged_tables_) {
-    return plan_with_schema(cluster_.schema);
+  while (!staged_tables_) {
+    std::shared_ptr<const Plan> plan = plan_with_schema(cluster_.schema);
+    const auto unknown = std::ranges::find_if(plan->tables, &SqlTable::has_unknown_padding);
+    if (unknown == plan->tables.end()) {
+      return plan;
+    }
+    scan_char_padding(*unknown, cluster_.client, task_);
   }
   std::shared_ptr<const Plan> plan = plan_with_schema(staged_tables_->make_schema());
   for (const SqlTablePointer& table : plan->tables) {
@@ -350,6 +359,8 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
   };
   const TimePoint start_time = read_clock();
   AccessPolicy policy = AccessPolicy::kAny;
+  std::optional<int> last_exclusive_attempt;
+  const absl::Cleanup end_exclusion = [&] { transaction.admit_writers(); };
   for (int attempt = 0;; ++attempt) {
     update_plan(invocation.statement);
     const std::shared_ptr<const Plan> plan = policy == AccessPolicy::kAny
@@ -368,6 +379,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                    invocation.ends_transaction,
                                    invocation.ends_transaction && is_first,
                                    identity_.role >= Role::kWrite};
+    bool is_starved = false;
     try {
       return run_confirmed_plan(invocation.statement, *plan, context, send_row, run);
     } catch (const SqlError& error) {
@@ -387,6 +399,13 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
         throw;
       }
       policy = has_fallback ? *plan->fallback : policy;
+      is_starved = !has_fallback && elapsed > kRangeWriteDelay && plan->has_write();
+    }
+    if (attempt == last_exclusive_attempt) {
+      transaction.admit_writers();
+    } else if (is_starved && !last_exclusive_attempt) {
+      transaction.exclude_writers(plan->list_range_tables());
+      last_exclusive_attempt = attempt + kExclusiveAttemptCount;
     }
     transaction.discard_statement();
     task_.sleep_for(attempt < kImmediateRetryCount ? 0ms : 1ms);

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "engine/program/table.h"
+#include "tessdb/async_client.h"
+
+namespace tessdb::gateway {
+
+// Release 0.1.0 stored char values with their trailing spaces, which SQL must ignore. No write adds
+// such a value, so one scan tells in which forms a key or an index can contain them.
+struct CharPadding {
+  using LengthSet = std::set<std::size_t>;
+
+  CharPadding(const Table& table, std::uint64_t table_id);
+
+  std::uint64_t table_id;
+  // For each char column of a key or an index: the lengths of its values with trailing spaces.
+  std::map<std::uint16_t, LengthSet> lengths;
+  bool is_known = false;                 // `lengths` is complete.
+  std::vector<StatusCallback> waiters;  // For the running scan.
+};
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,64 @@
+#include "gateway/executor/padding_scan.h"
+
+#include "gateway/sql_error.h"
+
+namespace tessdb::gateway {
+namespace {
+
+// Returns a value for each element of CharPadding::lengths, which is null without trailing spaces.
+ScanQuery make_padding_query(const SqlTable& table) {
+  Expression has_padding = false;
+  std::vector<Expression> lengths;
+  for (const auto& entry : table.char_padding->lengths) {
+    const Expression value = column(table.columns[entry.first].name);
+    const Expression is_padded = value != trim_trailing_spaces(value);
+    has_padding = has_padding || is_padded;
+    lengths.push_back(if_else(is_padded, get_length(value), std::nullopt));
+  }
+  ScanQuery query;
+  query.program.scan(table.get_name()).skip_unless(has_padding).returning(lengths);
+  query.expected_columns = table.get_schema().columns;
+  return query;
+}
+
+void finish_padding_scan(CharPadding& padding, const Status& status) {
+  padding.is_known = status.is_ok();
+  for (const StatusCallback& waiter : std::exchange(padding.waiters, {})) {
+    waiter(status);
+  }
+}
+
+void read_padding_pages(const std::shared_ptr<CharPadding>& padding, AsyncClient& client,
+                        const ScanCursor& cursor) {
+  client.read_scan_page_async(cursor, [padding, &client, cursor](const Result<ScanPage>& page) {
+    if (!page.is_ok()) {
+      return finish_padding_scan(*padding, page.get_status());
+    }
+    for (const ResultRow& row : page->rows.get_rows()) {
+      auto value = row.begin();
+      for (auto& [column_index, lengths] : padding->lengths) {
+        if (const ValueView length = *value++; !length.is_null()) {
+          lengths.insert(length.get_int64());
+        }
+      }
+    }
+    page->is_last ? finish_padding_scan(*padding, {}) : read_padding_pages(padding, client, cursor);
+  });
+}
+
+}  // namespace
+
+void scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task) {
+  const std::shared_ptr<CharPadding>& padding = table->char_padding;
+  if (padding->waiters.empty()) {
+    client.open_scan_async({make_padding_query(*table)},
+                           [padding, &client](const Result<ScanCursor>& cursor) {
+                             cursor.is_ok() ? read_padding_pages(padding, client, *cursor)
+                                            : finish_padding_scan(*padding, cursor.get_status());
+                           });
+  }
+  throw_if_error(task.wait_for_callback<Status>(
+      [&](auto callback) { padding->waiters.emplace_back(std::move(callback)); }));
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "gateway/catalog/sql_table.h"
+#include "gateway/runtime/session_task.h"
+
+namespace tessdb::gateway {
+
+// Waits until the CharPadding of `table` is known. The sessions of a thread share one scan, which
+// continues after a cancellation. Throws SqlError.
+void scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task);
+
+}  // namespace tessdb::gateway
