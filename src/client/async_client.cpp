@@ -293,8 +293,8 @@ void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {
       snapshot.sequence_ids.push_back(table->list_ids().sequences.value);
       snapshot.table_ids.push_back(table->id.value);
       if (!table->has_trimmed_chars) {
- snapshot.untrimmed_tables.insert(schema.name);
-}
+        snapshot.untrimmed_tables.insert(schema.name);
+      }
     }
     return snapshot;
   }));

@@ -149,9 +149,11 @@ void BulkLoader::send_first_batch(Queue& queue) {
       log_ != nullptr ? log_->make_parameters(batch) : std::vector<Value>();
   values_.insert(values_.end(), log_values.begin(), log_values.end());
   ++sent_batch_count_;
-  const PreparedTransaction& transaction =
-      queue.check_violation.is_ok() ? get_transaction(batch.size()) : prepare_any_zone_transaction();
-  client_.execute_async(transaction, values_, {.priority = Priority::kLow},
+  const PreparedTransaction& transaction = queue.check_violation.is_ok()
+                                               ? get_transaction(batch.size())
+                                               : prepare_any_zone_transaction();
+  client_.execute_async(
+      transaction, values_, {.priority = Priority::kLow},
       [this, &queue](const TransactionResult& result) { handle_result(queue, result); });
 }
 

@@ -73,7 +73,8 @@ void ZoneConditions::add_local_check(const Expression& check, const TableSchema&
     const auto position = std::ranges::find(columns, name);
     return position != columns.end()
                ? parameter(position - columns.begin())
-               : Expression(std::ranges::find(table.columns, name, &ColumnSchema::name)->default_value);
+               : Expression(
+                     std::ranges::find(table.columns, name, &ColumnSchema::name)->default_value);
   };
   const Result<ExpressionId> root = expressions_.add_expression(
       replace_conversions(check, make_shift, replace_column), {}, ExpressionScope::kParameters);

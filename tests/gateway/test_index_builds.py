@@ -103,4 +103,5 @@ def test_unique_key_is_built_beside_an_unfinished_one_with_duplicates(start_clus
             os.kill(other_server.process_id, signal.SIGCONT)
         assert builder.pgconn.get_result().error_field(
             psycopg.pq.DiagnosticField.SQLSTATE) == b"23505"
-        assert execute_statement(connection, "INSERT INTO t VALUES (3, 2, 3)")["sqlstate"] == b"23505"
+        result = execute_statement(connection, "INSERT INTO t VALUES (3, 2, 3)")
+        assert result["sqlstate"] == b"23505"

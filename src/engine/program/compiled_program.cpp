@@ -709,7 +709,7 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
     return make_invalid("a scan must be the only operation of its program");
   }
   compiled->is_lease_operation =
- operation_count == 1 && program.operations[0].table == kStagingLeaseTable;
+      operation_count == 1 && program.operations[0].table == kStagingLeaseTable;
   extend_fetched_columns(compiled->operations);
   mark_final_accesses(*compiled);
   list_broadcast_operations(*compiled);

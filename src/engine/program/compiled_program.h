@@ -85,12 +85,12 @@ struct CompiledOperation {
   bool defers_unique_checks = false;  // These two are as in ConditionAction.
   bool omits_reads = false;
   std::optional<TableId> backfilled_key;  // See ConditionAction::kBackfillOneKey.
-  bool matches_padded_keys = false;  // See padded_keys.h.
-  bool is_result_used = false;       // By a later operation.
-  bool are_later_rows_used = false;  // A later operation uses a row other than the first.
-  bool has_derived_key = false;      // The partition key or unique key uses a result.
-  bool follows_key_change = false;   // An earlier operation can give a row its unique key.
-  bool follows_return = false;       // An earlier return can skip it.
+  bool matches_padded_keys = false;       // See padded_keys.h.
+  bool is_result_used = false;            // By a later operation.
+  bool are_later_rows_used = false;       // A later operation uses a row other than the first.
+  bool has_derived_key = false;           // The partition key or unique key uses a result.
+  bool follows_key_change = false;        // An earlier operation can give a row its unique key.
+  bool follows_return = false;            // An earlier return can skip it.
   bool assigns_unique_key = false;
   bool can_affect_accesses = true;  // Its evaluation may change which rows are accessed after it.
   bool has_hint = false;            // It is one of unique_key_operations.
@@ -170,7 +170,7 @@ struct CompiledProgram {
   bool has_guard = false;
   bool matches_padded_keys = false;
   bool is_lease_operation = false;  // Its only operation is on kStagingLeaseTable.
-  bool requires_dry_run = false;  // An operation has defers_unique_checks or omits_reads.
+  bool requires_dry_run = false;    // An operation has defers_unique_checks or omits_reads.
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;

@@ -134,10 +134,9 @@ void add_index_changes(const CompiledProgram& program, const RowState& row, Exec
   const RowImage new_image = row.get_image();
   for (const UniqueKey& unique_key : row.table->unique_keys) {
     // An update without assignments rewrites the entry, which is how a key is built.
-    const bool is_backfill =
-        !unique_key.is_ready && row.assigned_columns == 0 &&
-        program.operations[row.operation_index].backfilled_key.value_or(unique_key.index->id) ==
-            unique_key.index->id;
+    const bool is_backfill = !unique_key.is_ready && row.assigned_columns == 0 &&
+                             program.operations[row.operation_index].backfilled_key.value_or(
+                                 unique_key.index->id) == unique_key.index->id;
     if (!is_backfill && std::ranges::all_of(unique_key.columns, [&](std::uint16_t index) {
           return old_image.get_column(index) == new_image.get_column(index);
         })) {

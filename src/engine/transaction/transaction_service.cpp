@@ -352,7 +352,8 @@ void TransactionService::handle_execute_request(const Message& message) {
         queued.requester, RefusalReason::kUnknownProgram,
         make_error(ErrorCode::kNotFound, "program_id {} is not registered", request.program_id));
   } else if (queued.program->writes_leases &&
-             !admit_request(message, queued.requester, request.header, Role::kGateway)) [[unlikely]] {
+             !admit_request(message, queued.requester, request.header, Role::kGateway))
+      [[unlikely]] {
     return;
   } else if (PartitionServer* server = find_server(request.header.partition)) [[likely]] {
     server->get_batch().add_request(queued);

@@ -17,7 +17,8 @@ std::string choose_index_name(const SchemaCache& schema, const SqlTable& table,
   return generate_object_name(
       table.get_name(), index.columns, suffix, [&](const std::string& name) {
         index.name = name;
-        return (schema.find_index_owner(name) || schema.is_table_or_key_name(name, table.get_name())) &&
+        return (schema.find_index_owner(name) ||
+                schema.is_table_or_key_name(name, table.get_name())) &&
                std::ranges::none_of(existing, [&](const Index& other) {
                  return !other.is_ready && has_same_definition(other, index);
                });

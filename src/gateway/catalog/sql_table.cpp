@@ -120,8 +120,9 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
     const auto known = tables_.find(schema.name);
     const bool is_unchanged =
         known != tables_.end() && known->second->sequence_id == sequence_id &&
-        (known->second->char_padding ? known->second->char_padding->table_id == snapshot.table_ids.at(index)
-                                     : !may_have_padding) &&
+        (known->second->char_padding
+             ? known->second->char_padding->table_id == snapshot.table_ids.at(index)
+             : !may_have_padding) &&
         encode_to_string(known->second->get_schema()) == encode_to_string(schema);
     if (is_unchanged) {
       tables[schema.name] = known->second;
@@ -129,7 +130,8 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
     }
     auto table = std::make_shared<SqlTable>(schema, sequence_id);
     if (may_have_padding) {
-      table->char_padding = std::make_shared<CharPadding>(*table->definition, snapshot.table_ids.at(index));
+      table->char_padding =
+          std::make_shared<CharPadding>(*table->definition, snapshot.table_ids.at(index));
     }
     tables[schema.name] = std::move(table);
   }

@@ -183,10 +183,12 @@ class TableBuilder {
     if (constraint.node["conname"]) {
       return std::string(constraint.node.get_text("conname"));
     }
-    return generate_object_name(
-        schema_.name, constraint.columns, suffix, [&](const std::string& name) {
-          return other_tables_.find_index_owner(name) || other_tables_.is_table_or_key_name(name, schema_.name) || !constraint_names_.insert(name).second;
-        });
+    return generate_object_name(schema_.name, constraint.columns, suffix,
+                                [&](const std::string& name) {
+                                  return other_tables_.find_index_owner(name) ||
+                                         other_tables_.is_table_or_key_name(name, schema_.name) ||
+                                         !constraint_names_.insert(name).second;
+                                });
   }
 
   void set_option(const ParseNode& option) {

@@ -160,8 +160,8 @@ class PlanExecutor {
       row.assign(inputs[input_index].begin(), inputs[input_index].end());
       for (std::size_t index = 0; index < result.size(); ++index) {
         if (!context_.transaction.get_commit_epoch()) {
- context_.task.yield_periodically();
-}
+          context_.task.yield_periodically();
+        }
         std::ranges::copy(result[index], row.begin() + static_cast<std::ptrdiff_t>(source.offset));
         if (!consume(input_index, row)) {
           return;

@@ -176,9 +176,9 @@ bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<Footprint> key
   if (keys.empty()) {
     return false;
   }
-  const auto [entry, is_new] = table_locks_.try_emplace(
-      get_table_footprint(table), cluster_.row_locks, RowLockTable::Mode::kCommit, task_,
-      RowLockTable::Scope::kTable);
+  const auto [entry, is_new] =
+      table_locks_.try_emplace(get_table_footprint(table), cluster_.row_locks,
+                               RowLockTable::Mode::kCommit, task_, RowLockTable::Scope::kTable);
   if (is_new) {
     // A waiting range write may depend on a session that waits for this one's rows.
     entry->second.acquire_locks({entry->first}, table_locks_.size() > 1);

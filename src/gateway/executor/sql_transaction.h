@@ -157,7 +157,7 @@ class SqlTransaction {
   RowLockSet row_locks_;
   std::map<Footprint, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
   std::optional<WriteExclusion> write_exclusion_;
-  std::optional<TransactionId> id_;              // From get_or_create_id.
+  std::optional<TransactionId> id_;  // From get_or_create_id.
   std::optional<TransactionId> last_commit_id_;
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
   bool has_write_statement_ = false;

@@ -162,7 +162,8 @@ bool TableExecutor::consume_result(std::size_t input_index, const OperationResul
     }
     evaluate_checks(plan_.time_zone_checks, result_row_);
     if (!plan_.padded_unique_keys.empty()) {
-      const auto columns = RowView(result_row_).subspan(plan_.target.offset, table_.schema.columns.size());
+      const auto columns =
+          RowView(result_row_).subspan(plan_.target.offset, table_.schema.columns.size());
       unchecked_rows_.emplace_back(columns.begin(), columns.end());
     }
     if (locks_rows_ && plan_.access.kind != KeyKind::kPrimary) {

@@ -99,7 +99,7 @@ class TableExecutor {
   std::size_t byte_count_ = 0;
   std::set<std::string> selected_keys_;
   std::vector<Footprint> read_rows_;  // To lock.
-  ValueRows unchecked_rows_;  // For TableOperation::padded_unique_keys.
+  ValueRows unchecked_rows_;          // For TableOperation::padded_unique_keys.
 
   // For ON CONFLICT.
   std::vector<std::string> pending_keys_;  // Parallel to `steps_`.

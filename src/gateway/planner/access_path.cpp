@@ -131,9 +131,10 @@ class PathFinder {
                              value, make_literal({}, value->type)});
     }
     const Relation bound = is_greater == is_column_left ? Relation::kAtLeast : Relation::kAtMost;
-    return ColumnConstraint{is_equality ? Relation::kOneOf : bound,
-                            {static_cast<std::uint16_t>(column->index - target_.offset), {value}, padded_lengths},
-                            is_exclusive};
+    return ColumnConstraint{
+        is_equality ? Relation::kOneOf : bound,
+        {static_cast<std::uint16_t>(column->index - target_.offset), {value}, padded_lengths},
+        is_exclusive};
   }
 
   [[nodiscard]] const ColumnConstraint* find_constraint(std::uint16_t column_index,
@@ -152,7 +153,7 @@ class PathFinder {
 
   // Finds the values of the longest prefix of `columns`, and the bounds of the next column.
   [[nodiscard]] AccessPath match_columns(std::span<const std::uint16_t> columns,
- bool is_index = false) const {
+                                         bool is_index = false) const {
     AccessPath path;
     for (; !columns.empty(); columns = columns.subspan(1)) {
       const ColumnConstraint* constraint = find_constraint(columns[0], Relation::kOneOf);
@@ -270,7 +271,7 @@ ExpressionPointer TableReference::import_condition(const Expression& condition,
 bool AccessPath::has_several_keys() const {
   return std::ranges::any_of(key_columns, [](const KeyColumn& column) {
     return column.values.size() > 1 || column.values[0]->type.is_array ||
- column.padded_lengths != nullptr;
+           column.padded_lengths != nullptr;
   });
 }
 

@@ -248,7 +248,8 @@ ExpressionPointer OperationDraft::reference_variable(std::uint16_t column_index)
 
 TableOperation OperationDraft::build_operation() && {
   const TemplateFactory factory(*this);
-  const TemplateBuilder selection = factory.add_filter(factory.require_exact_key(factory.select_by_access_path()));
+  const TemplateBuilder selection =
+      factory.add_filter(factory.require_exact_key(factory.select_by_access_path()));
   const TemplateBuilder complete = factory.add_effects(selection);
   result.operation = complete.build_template();
   if ((result.kind == StatementKind::kUpdate || result.kind == StatementKind::kDelete) &&

@@ -5,8 +5,8 @@
 #include <list>
 #include <mutex>
 
-#include "common/errors.h"
 #include "common/buffer.h"
+#include "common/errors.h"
 #include "gateway/process_memory.h"
 #include "io/poller.h"
 

@@ -16,7 +16,8 @@ class StagingLeases {
  public:
   explicit StagingLeases(ClusterContext& cluster) : cluster_(cluster) {}
 
-  // Precedes the creation of the table `name`. Throws SqlError, and release_lease must still follow.
+  // Precedes the creation of the table `name`. Throws SqlError, and release_lease must still
+  // follow.
   void acquire_lease(const std::string& name, SessionTask& task);
   // Ends the lease in the background, after dropping the table unless it was published.
   void release_lease(const std::string& name, bool is_published);

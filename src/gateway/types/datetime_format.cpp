@@ -125,8 +125,9 @@ Value parse_datetime(SqlType type, std::string_view text, const FormatContext& c
     throw_if_failed(scanner, type, text);
     return ValueView(value_type, *infinity);
   }
-  DatetimeFields fields =
-      scanner.is_at_digit() ? read_datetime(scanner, text::TimeSyntax::kPostgres) : read_special_time(scanner, context);
+  DatetimeFields fields = scanner.is_at_digit()
+                              ? read_datetime(scanner, text::TimeSyntax::kPostgres)
+                              : read_special_time(scanner, context);
   scanner.check_range(is_time_in_range(ValueType::kDate, fields.day - kEpochDay));
   throw_if_failed(scanner, type, text);
   if (!fields.zone_name.empty()) {
