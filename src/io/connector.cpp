@@ -8,9 +8,16 @@ namespace tessdb {
 namespace {
 
 constexpr int kAcceptsPerIteration = 16;
+// Bounds the duration of an iteration, and so the delay of heartbeats and acknowledgements.
+constexpr Duration kHandshakeBudget = 250us;
 constexpr Duration kAcceptPause = 100ms;
+constexpr Duration kPostponedEventCheckInterval = 50ms;
 constexpr Duration kMinBackoff = 1ms;
 constexpr Duration kMinSilentAttemptDuration = 50ms;
+constexpr Duration kMinSilence = 300ms;
+constexpr Duration kAnsweredHandshakeSilence = 1s;
+constexpr int kRoundTripsPerHandshake = 4;
+constexpr int kSilencePerHandshakeDelay = 8;
 // A rejection lasts until an operator acts, so it is retried less often.
 constexpr int kRejectionBackoffFactor = 10;
 constexpr std::size_t kHandshakeReadSize = 4 * kKiB;
@@ -66,15 +73,42 @@ void Connector::cancel_dial(Endpoint peer) {
     Dial& dial = iterator->second;
     if (dial.attempt != nullptr) {
       // A caller that resets the link more often than connect_timeout must reach the next address.
-      const TimePoint start_time = dial.attempt->deadline - context_.settings.connect_timeout;
       if (dial.attempt->stage == Stage::kOpening &&
-          context_.now - start_time >= kMinSilentAttemptDuration) {
+          context_.now - dial.attempt->start_time >= kMinSilentAttemptDuration) {
         address_selectors_[peer].record_failure(make_error(
             ErrorCode::kDeadlineExceeded, "{} did not answer", to_string(dial.attempt->address)));
       }
       close_attempt(*dial.attempt);
     }
     dial = {};
+  }
+}
+
+bool Connector::is_dial_progressing(Endpoint peer) const {
+  const auto dial = dials_.find(peer);
+  if (dial == dials_.end() || dial->second.attempt == nullptr) {
+    return false;
+  }
+  const Attempt& attempt = *dial->second.attempt;
+  const FileDescriptor& socket = attempt.connection->get_socket();
+  if (attempt.stage == Stage::kOpening) {
+    return is_connected(socket);
+  }
+  const DeliveryState state = get_delivery_state(socket);
+  return is_readable(socket) || state.is_progressing(get_max_silence() +
+                              (state.has_received_data ? kAnsweredHandshakeSilence : 0ns));
+}
+
+Duration Connector::get_max_silence() const {
+  return kMinSilence + (context_.now < handshake_delay_expiry_time_
+                            ? kSilencePerHandshakeDelay * handshake_delay_
+                            : 0ns);
+}
+
+void Connector::record_handshake_delay(Duration delay) {
+  if (delay >= handshake_delay_ || context_.now >= handshake_delay_expiry_time_) {
+    handshake_delay_ = std::min(delay, context_.settings.handshake_timeout);
+    handshake_delay_expiry_time_ = context_.now + context_.settings.handshake_timeout;
   }
 }
 
@@ -194,11 +228,35 @@ Result<Connector::Attempt*> Connector::add_attempt(FileDescriptor socket,
       context_.now + (dialed_peer ? settings.connect_timeout : settings.handshake_timeout);
   next_deadline_ = std::min(next_deadline_, deadline);
   incoming_count_.add(dialed_peer ? 0 : 1);
-  return &(attempts_[id] = {std::move(connection), address, dialed_peer, deadline});
+  Attempt& attempt = attempts_[id] = {std::move(connection), address, dialed_peer, deadline};
+  attempt.start_time = attempt.event_time = context_.now;
+  return &attempt;
+}
+
+// If all handshakes of a burst took turns, they would also reach handshake_timeout together.
+void Connector::handle_events(std::span<Connection*> connections) {
+  std::ranges::sort(connections, {}, &Connection::get_id);
+  const TimePoint deadline = read_clock() + kHandshakeBudget;
+  for (Connection* connection : connections) {
+    if (connection->is_open()) {
+      handle_event(*connection);
+      if (read_clock() >= deadline) {
+        return;
+      }
+    }
+  }
 }
 
 void Connector::handle_event(Connection& connection) {
   Attempt& attempt = attempts_.at(connection.get_id());
+  // The time for which the input has waited for this thread does not count against the peer.
+  if (is_connected(connection.get_socket())) {
+    const Duration delay = std::min(get_delivery_state(connection.get_socket()).silence_duration,
+                                    context_.now - attempt.event_time);
+    attempt.deadline += delay;
+    record_handshake_delay(delay);
+  }
+  attempt.event_time = context_.now;
   if (const Status status = advance_attempt(attempt); !status.is_ok()) {
     fail_attempt(attempt, status);
   }
@@ -261,6 +319,10 @@ Status Connector::start_incoming_handshake(Attempt& attempt) {
   attempt.handshake = accept_handshake(authenticator, context_.self.lane);
   TESSDB_ASSIGN_OR_RETURN(is_tls, starts_with_tls_record(attempt.connection->get_socket()));
   if (is_tls) {
+    // An overloaded thread would otherwise sign only for peers that have stopped waiting.
+    if (is_closed_by_peer(attempt.connection->get_socket())) {
+      return {ErrorCode::kIoError, "the peer closed the connection before the TLS handshake"};
+    }
     TESSDB_ASSIGN_OR_RETURN(session, authenticator.create_tls_server());
     return attempt.connection->start_tls(std::move(session));
   }
@@ -324,6 +386,9 @@ Status Connector::check_admission(const AuthenticatedPeer& peer) {
 Status Connector::complete_attempt(Attempt& attempt, AuthenticatedPeer peer, ByteView frames) {
   TESSDB_RETURN_IF_ERROR(attempt.connection->flush());
   const Endpoint endpoint = attempt.dialed_peer.value_or(peer.identity.endpoint);
+  if (attempt.dialed_peer) {
+    record_handshake_delay((context_.now - attempt.start_time) / kRoundTripsPerHandshake);
+  }
   std::unique_ptr<Connection> connection = remove_attempt(attempt);
   cancel_dial(endpoint);
   if (!endpoint.is_client()) {
@@ -382,8 +447,11 @@ void Connector::run_timers() {
       continue;
     }
     const bool is_connecting = attempt.dialed_peer && attempt.stage == Stage::kOpening;
-    if (is_connecting && is_connected(attempt.connection->get_socket())) {
-      handle_event(*attempt.connection);  // Its event was postponed behind other handshakes.
+    const FileDescriptor& socket = attempt.connection->get_socket();
+    if (is_connecting ? is_connected(socket)
+                      : attempt.event_time < attempt.deadline && is_readable(socket)) {
+      // Its event is postponed behind other handshakes.
+      next_deadline_ = std::min(next_deadline_, context_.now + kPostponedEventCheckInterval);
       continue;
     }
     fail_attempt(attempt, make_error(ErrorCode::kDeadlineExceeded, "{} expired for {}",

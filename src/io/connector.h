@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "io/address_selector.h"
@@ -46,9 +47,18 @@ class Connector {
   // result, possibly before this returns.
   void start_dial(Endpoint peer);
   void cancel_dial(Endpoint peer);
+  // Returns whether the attempt for `peer` is waiting for one of the two processes, rather than for
+  // the network.
+  [[nodiscard]] bool is_dial_progressing(Endpoint peer) const;
+  // Returns the silence for which a reset of its link keeps a connection that TCP does not
+  // retransmit on. It grows with the delay of recent handshakes, because they take CPU time, so
+  // repeating them would make slow processes slower.
+  [[nodiscard]] Duration get_max_silence() const;
 
   void accept_connections();
-  void handle_event(Connection& connection);
+  // Advances the oldest handshakes of the ready `connections`, and reorders that span. Events are
+  // level-triggered, so the others continue in a later iteration.
+  void handle_events(std::span<Connection*> connections);
   // Call after the events of each iteration.
   void run_timers();
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
@@ -68,6 +78,8 @@ class Connector {
     Stage stage = Stage::kOpening;
     std::unique_ptr<Handshake> handshake;
     Incarnation claimant;  // Of the dialed peer's Claim when the attempt began.
+    TimePoint start_time;
+    TimePoint event_time;  // Of the last event that was handled, or else the start.
   };
 
   struct Dial {
@@ -96,6 +108,8 @@ class Connector {
 
   Result<Attempt*> add_attempt(FileDescriptor socket, const SocketAddress& address,
                                std::optional<Endpoint> dialed_peer);
+  void handle_event(Connection& connection);
+  void record_handshake_delay(Duration delay);
   Status advance_attempt(Attempt& attempt);
   Status start_outgoing_handshake(Attempt& attempt);
   Status start_incoming_handshake(Attempt& attempt);
@@ -124,6 +138,8 @@ class Connector {
   std::vector<std::unique_ptr<Connection>> closed_connections_;
   std::uint64_t sequence_ = 0;  // Source of connection IDs and handshake sequence numbers.
   TimePoint next_deadline_ = kNever;
+  Duration handshake_delay_{};  // The longest recent one.
+  TimePoint handshake_delay_expiry_time_;
   Metric& incoming_count_;
   Metric& rejection_count_;
 };

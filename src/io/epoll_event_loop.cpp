@@ -5,8 +5,6 @@
 namespace tessdb {
 namespace {
 
-// Bounds the duration of an iteration, and so the delay of heartbeats and acknowledgements.
-constexpr Duration kHandshakeBudget = 250us;
 // Paused clients stay ready, so a thread without other input sleeps for this long instead of
 // waiting.
 constexpr Duration kPausedInputSleep = 100us;
@@ -129,7 +127,6 @@ void EpollEventLoop::read_ready_links(std::span<const epoll_event> events) {
 
 void EpollEventLoop::handle_events(std::span<const epoll_event> events, Actor& actor) {
   Connector& connector = links_.get_connector();
-  Duration handshake_time{};
   for (const epoll_event& event : events) {
     Connection* connection = find_connection(event);
     if (event.data.ptr == mailbox_.get()) {
@@ -138,12 +135,13 @@ void EpollEventLoop::handle_events(std::span<const epoll_event> events, Actor& a
       connector.accept_connections();
     } else if (Link* link = connection->get_link()) {
       links_.handle_event(*link, event.events);
-    } else if (connection->is_open() && handshake_time < kHandshakeBudget) {
-      // Events are level-triggered, so a skipped handshake continues in the next iteration.
-      const TimePoint start_time = read_clock();
-      connector.handle_event(*connection);
-      handshake_time += read_clock() - start_time;
+    } else if (connection->is_open()) {
+      ready_handshakes_.push_back(connection);
     }
+  }
+  if (!ready_handshakes_.empty()) {
+    connector.handle_events(ready_handshakes_);
+    ready_handshakes_.clear();
   }
 }
 

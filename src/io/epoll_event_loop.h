@@ -48,6 +48,7 @@ class EpollEventLoop final : public EventLoop {
     read_scheduler_.set_clients_paused(is_paused);
   }
   void close_link(Endpoint peer) override { links_.close_link(peer); }
+  void reset_link(Endpoint peer) override { links_.reset_link(peer); }
 
   void set_address(NodeId node, const std::string& host, std::uint16_t port) override {
     links_.get_connector().set_address(node, host, port);
@@ -79,6 +80,7 @@ class EpollEventLoop final : public EventLoop {
   bool is_worker_;
   bool had_only_paused_input_ = false;  // In the last iteration.
   std::vector<Mailbox::Batch> local_batches_;
+  std::vector<Connection*> ready_handshakes_;
   TimePoint actor_deadline_;
   Metric& iteration_count_;
   Metric& postponed_read_count_;

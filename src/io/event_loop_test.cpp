@@ -130,6 +130,29 @@ TEST_P(TransportTest, CloseLinkDiscardsFramesWithoutAReport) {
   expect_failure(second, LinkFailure::kClosed, "");
 }
 
+TEST_P(TransportTest, ResetsSpareAConnectionThatMakesProgress) {
+  TestProcess& first = start_node(kFirst);
+  TestProcess& second = start_node(kSecond);
+  for (int step = 0; step < 10'000 && second.texts.size() < 3; ++step) {
+    first.send_text(kSecond, "probe");
+    first.loop->run_once(first, 0s);
+    second.loop->run_once(second, 0s);
+    first.loop->reset_link(kSecond);
+  }
+  EXPECT_GE(second.texts.size(), 3);
+  EXPECT_TRUE(second.failures.empty());
+}
+
+TEST_P(TransportTest, ResetClosesAConnectionThatStaysSilent) {
+  TestProcess& first = start_node(kFirst);
+  TestProcess& second = start_node(kSecond);
+  deliver_message(first, kSecond, second);
+  EXPECT_TRUE(run_until([&] {
+    first.loop->reset_link(kSecond);
+    return !second.failures.empty();
+  }));
+}
+
 TEST_P(TransportTest, ReportsWrongPassword) {
   start_node(kFirst);
   ClientCredentials credentials = get_admin_credentials();

@@ -133,6 +133,23 @@ void LinkTable::close_link(Endpoint peer) {
   links_.erase(peer);
 }
 
+void LinkTable::reset_link(Endpoint peer) {
+  Link* link = find_link(peer);
+  if (link == nullptr) {
+    return;
+  }
+  if (link->connection) {
+    if (!get_delivery_state(link->connection->get_socket())
+             .is_progressing(connector_.get_max_silence())) {
+      close_link(peer);
+    }
+  } else if (connector_.is_dial_progressing(peer)) {
+    link->pending_frames = Buffer();
+  } else {
+    close_link(peer);
+  }
+}
+
 void LinkTable::fail_link(Link& link, const Status& status) {
   if (link.connection && status.get_code() != ErrorCode::kIoError) {
     dropped_count_.add();

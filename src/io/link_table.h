@@ -48,6 +48,7 @@ class LinkTable final : private Connector::Observer {
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const;
   [[nodiscard]] std::uint32_t count_lost_packets(Endpoint receiver) const;
   void close_link(Endpoint peer);
+  void reset_link(Endpoint peer);
   [[nodiscard]] bool has_queued_frames() const;
   [[nodiscard]] std::int64_t get_received_frame_count() const {
     return received_frame_count_.get();

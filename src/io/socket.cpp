@@ -4,6 +4,7 @@
 #include <ifaddrs.h>
 #include <linux/tcp.h>
 #include <netdb.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +13,11 @@ namespace tessdb {
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+bool has_event(const FileDescriptor& socket, std::int16_t events) {
+  pollfd request{socket.get(), events, 0};
+  return poll(&request, 1, 0) > 0;
+}
 
 // Ignores errors: no option is required for correctness.
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -184,6 +190,10 @@ bool is_connected(const FileDescriptor& socket) {
   return getpeername(socket.get(), &address.generic, &size) == 0;
 }
 
+bool is_readable(const FileDescriptor& socket) { return has_event(socket, POLLIN); }
+
+bool is_closed_by_peer(const FileDescriptor& socket) { return has_event(socket, POLLRDHUP); }
+
 void configure_connection(const FileDescriptor& socket, const NetworkSettings& settings) {
   constexpr int kKeepAliveSeconds = 10;
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -204,7 +214,8 @@ DeliveryState get_delivery_state(const FileDescriptor& socket) {
   socklen_t size = sizeof(info);
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
   const std::uint32_t duplicate_count = std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
-  return {info.tcpi_unacked > 0, info.tcpi_retransmits, info.tcpi_total_retrans - duplicate_count};
+  return {info.tcpi_unacked > 0, info.tcpi_retransmits, info.tcpi_total_retrans - duplicate_count,
+          info.tcpi_bytes_received > 0, info.tcpi_last_data_recv * 1ms};
 }
 
 }  // namespace tessdb

@@ -52,6 +52,9 @@ Result<FileDescriptor> accept_connection(const FileDescriptor& listener,
 Result<FileDescriptor> start_connect(const SocketAddress& address);
 Status finish_connect(const FileDescriptor& socket, const SocketAddress& address);
 bool is_connected(const FileDescriptor& socket);
+bool is_readable(const FileDescriptor& socket);
+// Also true while earlier data of the peer is unread.
+bool is_closed_by_peer(const FileDescriptor& socket);
 
 // Disables Nagle's algorithm and makes the kernel detect a peer that vanished or stopped reading.
 void configure_connection(const FileDescriptor& socket, const NetworkSettings& settings);
@@ -61,6 +64,12 @@ struct DeliveryState {
   int timeout_count = 0;  // Consecutive retransmission timeouts. A full receive window causes none.
   // Retransmissions so far, without those that the peer has reported as duplicates.
   std::uint32_t lost_packet_count = 0;
+  bool has_received_data = false;
+  Duration silence_duration{};  // Since data last arrived, or else since the connection opened.
+
+  [[nodiscard]] bool is_progressing(Duration max_silence) const {
+    return timeout_count == 0 && silence_duration < max_silence;
+  }
 };
 
 DeliveryState get_delivery_state(const FileDescriptor& socket);

@@ -105,8 +105,12 @@ class Transport {
   virtual void set_client_input_paused(bool /*is_paused*/) {}
 
   // Closes the connections to `peer` and discards queued frames, without a link failure report. The
-  // next frame reconnects, which avoids TCP's retransmission backoff after a network partition.
+  // next frame reconnects.
   virtual void close_link(Endpoint peer) = 0;
+
+  // Calls close_link for a silent `peer`, which avoids TCP's retransmission backoff after a network
+  // partition. It may keep a connection that is making progress, because a new one would be slower.
+  virtual void reset_link(Endpoint peer) { close_link(peer); }
 
   // Sets where the control thread of `node` listens. A simulated network has no addresses.
   virtual void set_address(NodeId /*node*/, const std::string& /*host*/, std::uint16_t /*port*/) {}

@@ -260,7 +260,7 @@ void HeartbeatExchange::add_unanswered_peers(NodeSet& targets) const {
 void HeartbeatExchange::reset_link(NodeId node, TimePoint now) {
   if (now >= links_[node.value].next_reset) {
     links_[node.value].next_reset = now + settings_.control_timeout;
-    context_.transport.close_link(get_control_endpoint(node));
+    context_.transport.reset_link(get_control_endpoint(node));
     // A process ignores the probes of nodes that were added after its last view.
     if (const std::optional<View>& view = peers_.get_view();
         view && view->leader == context_.self.node) {

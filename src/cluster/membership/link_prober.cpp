@@ -73,7 +73,7 @@ void LinkProber::send_probes(TimePoint now) {
       spdlog::warn("worker {} of node {} does not answer; check the worker ports and the MTU",
                    worker.lane - kFirstWorkerLane, worker.node);
     } else if (link.unanswered_count % kProbesPerConnection == 0) {
-      context_.transport.close_link(worker);  // A new connection has no retransmission backoff.
+      context_.transport.reset_link(worker);  // A new connection has no retransmission backoff.
     }
     send_probe(worker, /*is_reply=*/false);
   }

@@ -272,7 +272,7 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
       // After a partition, a new connection does not wait for TCP's retransmission backoff.
       // A reset aborts the attempts that use the link, so it waits as long as an exclusion does.
       if (now >= std::max(peer.next_link_reset, peer.silence_start + settings_.exclusion_timeout)) {
-        context_.transport.close_link(get_endpoint(peer));
+        context_.transport.reset_link(get_endpoint(peer));
         peer.next_link_reset = now + settings_.control_timeout / 2;
       }
     }

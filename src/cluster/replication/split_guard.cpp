@@ -46,7 +46,7 @@ bool remove_ack_sets_of(std::vector<std::vector<Endpoint>>& ack_sets, Endpoint w
 bool answer_split_probe(Transport& transport, const Message& message) {
   return dispatch_message<SplitProbe>(message, [&](const SplitProbe& probe) {
     if (probe.is_receiver_unreachable) {
-      transport.close_link(message.sender);
+      transport.reset_link(message.sender);
     }
     transport.send(message.sender, SplitProbeReply{probe.round});
   });
@@ -150,7 +150,7 @@ void SplitGuard::probe_control_thread(TimePoint now) {
   const Endpoint leader = get_control_endpoint(leader_.node);
   const bool is_unreachable = now >= link_reset_time_;
   if (is_unreachable) {
-    context_.transport.close_link(leader);
+    context_.transport.reset_link(leader);
   }
   if (is_unreachable || link_reset_time_ == kNever) {
     link_reset_time_ = now + context_.config.membership.control_timeout;

@@ -3,15 +3,11 @@
 import os
 import time
 
-import pytest
-
 from harness.cluster import ARBITRATOR
 from harness.programs import run_program
 from harness.waiting import wait_until
 
 
-@pytest.mark.xfail(reason="MEMB91: resets of silent links abort the TLS handshakes",
-                   raises=TimeoutError)
 def test_24_nodes_on_one_core_reconnect_after_a_split(start_cluster):
     cluster = start_cluster(partitionable=True, node_count=24)
     cluster.wait_until_healthy()
