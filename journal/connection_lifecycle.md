@@ -30,6 +30,7 @@ were not tried: they would hide the sockets from `/proc/PID/fd`, and so from `ss
 Five places close a connection that may be in TCP's retransmission backoff: the transport, the control thread, the
 worker's monitor, and the client's router and view tracker. Only the transport can see that the peer's host
 acknowledges nothing, so its reset was expected to suffice. It does not, and all five stay.
+Those of the nodes keep a connection that makes progress ([MEMB91](bugs/MEMB91.md)).
 
 | Removed | Result |
 |---|---|

@@ -14,3 +14,6 @@
 - **Cost:** one more descent of the tree for each table and cursor. Such a copy exceeds `max_copy_bytes_per_second`.
 - **Tests:** `RowStoreTest.CursorsEndAlthoughRowsAreAppendedFasterThanTheyAreRead` and
   `WorkerDurabilityTest.CheckpointOvertakesInsertsAheadOfItsCursor`; for the copy, `tests/fault/test_growing_prefix.py`.
+- **No remainder (read, not run):** row expiry and scans still follow a prefix in the middle of the range, but only while that one prefix grows faster
+  than their own limits for a partition, 128,000 rows/s and `scan_bytes_per_second`. They could not keep up with such a rate in any key order.
+  Digests and index builds have no rate limit.

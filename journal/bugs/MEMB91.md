@@ -1,8 +1,17 @@
-# MEMB91: a cluster with little CPU time never reconnects after a split (open)
+# MEMB91: a cluster with little CPU time never reconnects after a split
 
 - **Found by:** `test_twelve_nodes_rejoin_after_a_split_and_serve_alone` on 2 cores, where it fails, also with the programs of 0.3.0.
 - **Symptom:** 120 s after the heal, no node of 24 served. The control threads spent 45% of the CPU time in `libcrypto`.
-- **Cause (read):** a silent link is reset every 400 ms, and `Connector::cancel_dial` then aborts a handshake that is in progress.
-  Once handshakes take longer than that, none completes. The one failure of that test on 32 cores (TEST6) may have the same cause.
-- **Fix:** none has been attempted. A reset should spare a connection that has made progress since the previous one.
-- **Test:** `tests/known_issues/test_reconnection.py`.
+- **Cause:** a silent link was reset every 200 or 400 ms, which aborted its handshake or closed the connection that had just opened.
+  Once handshakes took longer than that, each was repeated, and made the others slower.
+- **Fix:** `Transport::reset_link` keeps a connection on which TCP does not retransmit, unless it has been silent for 300 ms plus eight
+  times the longest recent delay of a handshake step. A handshake that the peer has answered gets another second. After a real
+  partition TCP retransmits or has not connected, so those connections are replaced as early as before.
+- **Twins:** the handshakes of a burst, also those of clients, took turns and so reached `handshake_timeout` together. The oldest now
+  runs first, the time that its input waits for the thread does not count, and no TLS work is done for a peer that has left.
+  The client's resets apply only to links that have answered, and the gateway's login has 60 s.
+- **Result:** 24 nodes on one core reconnect in 3 to 7 s, with about 350 connections.
+- **Failed attempt:** fixed limits of 300 ms, and 2 s for an answered handshake. After 38 s and 6,500 connections, no node had returned.
+- **Cost:** a path that acknowledges data but drops it, as a faulty proxy can, is reset later while handshakes are slow.
+  A handshake whose answer a partition has just cut off is repeated up to 1 s later.
+- **Tests:** `tests/fault/test_reconnection.py` and `TransportTest.ResetsSpareAConnectionThatMakesProgress`.

@@ -20,6 +20,11 @@
 - **Cost:** one addition for each log entry. In the first case 5,864 writes committed in 30 s, against 6,793 before, when the
   backlog in memory took the difference. The memory limit of `check_log_memory` is unchanged; it ends with each durable epoch.
 - **Test:** `DiskOverloadScenarioTest`, with a gap of 9.1 s when the limit is not reported, and `LogThrottleTest`.
-- **Still open:** writes have no limit until the first slow batch has ended. With disks of 0.5 MB/s and 12 MB/s offered, the tester of
-  this fix (a model) saw no commit for 18 s, against 10 s in one run before it. With syncs of 300 to 500 ms, the lower limit raised the longest latency
-  from 0.12 to 0.37 s. `test_commits_continue_on_overloaded_slow_disks` failed 2 of 6 runs, and is expected to fail.
+- **Fix for the first slow batch:** writes had no limit until it had ended, and after a slow batch below 128 KiB the limit was 4 MiB.
+  The control thread now sees that its watermark waits behind the batch, and reports a limit from the highest rate of the disk's recent short writes,
+  padding included. That rate also replaces the 4 MiB. With disks of 0.5 MB/s and 12 MB/s offered, the longest gap fell from 7.1 to 10.5 s to
+  2.3 to 2.9 s; with 1 MB/s and 8 MB/s, from 1.2 to 2.0 s to 1.1 to 1.3 s (three runs each).
+- **Its cost:** while all disks of a group stall, its writes wait once 4 MiB or more are unsynced, and no longer only after `max_durable_lag`.
+  With syncs of 300 to 500 ms, the lower limit raised the longest latency from 0.12 to 0.37 s.
+- **Limit:** a fast disk that suddenly becomes very slow looks like one that stalls, so it gets those 4 MiB, and has to write them before commits become durable again.
+- **Its tests:** `test_commits_continue_on_overloaded_slow_disks` and `DiskOverloadScenarioTest.WritesAreLimitedBeforeTheFirstSlowBatchEnds`.

@@ -95,7 +95,8 @@ bool Connector::is_dial_progressing(Endpoint peer) const {
     return is_connected(socket);
   }
   const DeliveryState state = get_delivery_state(socket);
-  return is_readable(socket) || state.is_progressing(get_max_silence() +
+  return is_readable(socket) ||
+         state.is_progressing(get_max_silence() +
                               (state.has_received_data ? kAnsweredHandshakeSilence : 0ns));
 }
 

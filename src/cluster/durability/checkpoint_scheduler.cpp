@@ -25,12 +25,17 @@ std::uint64_t compute_spare_bytes(const DataDirectory& directory) {
   return sum_data_bytes(directory) - max_bytes;
 }
 
-// A superseded checkpoint stays on disk until its successor's epoch is durable.
-bool has_superseded_checkpoint(const DataDirectory& directory) {
-  const DataDirectory::PartitionMap& partitions = directory.get_partitions();
-  return std::any_of(partitions.begin(), partitions.end(), [](const auto& entry) {
-    return entry.second.count_current_checkpoints() > 1;
-  });
+// A superseded checkpoint stays on disk until its successor's epoch is durable. The disk has space
+// for a second copy of the largest partition, so only far smaller ones need not wait for that.
+bool has_space_for_checkpoint(const DataDirectory& directory, const PartitionImages& candidate) {
+  std::uint64_t superseded_bytes = 0;
+  for (const auto& [partition, images] : directory.get_partitions()) {
+    superseded_bytes += images.count_current_checkpoints() > 1 ? images.get_data_bytes() : 0;
+  }
+  const std::uint64_t max_bytes = sum_data_bytes(directory) - compute_spare_bytes(directory);
+  return superseded_bytes == 0 ||
+         (candidate.count_current_checkpoints() <= 1 &&
+          superseded_bytes + candidate.get_data_bytes() <= max_bytes + max_bytes / 256);
 }
 
 }  // namespace
@@ -70,9 +75,8 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
   const DurabilitySettings& settings = context_.config.durability;
   const std::uint64_t data_bytes = sum_data_bytes(directory);
   const std::uint64_t spare_bytes = compute_spare_bytes(directory);
-  const bool awaits_removal = has_superseded_checkpoint(directory);
   std::optional<PartitionId> chosen;
-  std::uint64_t max_log_bytes = 0;
+  std::pair<bool, std::uint64_t> max_priority;
   for (const auto& [partition, images] : directory.get_partitions()) {
     if (!directory.is_stored(partition) || !workers_.has_worker(partition)) {
       continue;
@@ -86,13 +90,15 @@ void CheckpointScheduler::start_due_checkpoint(const DataDirectory& directory, T
         state.has_writes || log_bytes > data_bytes + settings.log_segment_bytes;
     const bool is_due = log_bytes > settings.checkpoint_log_bytes + spare_bytes / 8 ||
                         (is_outdated && now - origin.time >= settings.checkpoint_interval);
-    if ((images.lacks_base() || (is_due && !awaits_removal)) && now >= state.retry_time &&
-        log_bytes > max_log_bytes) {
+    const std::pair priority(images.lacks_base(), log_bytes);
+    if ((images.lacks_base() || is_due) && now >= state.retry_time && log_bytes > 0 &&
+        priority > max_priority) {
       chosen = partition;
-      max_log_bytes = log_bytes;
+      max_priority = priority;
     }
   }
-  if (chosen) {
+  if (chosen && (max_priority.first ||
+                 has_space_for_checkpoint(directory, directory.get_partitions().at(*chosen)))) {
     states_[*chosen].has_writes = false;
     running_ = RunningCheckpoint{*chosen, {directory.get_appended_bytes(), now}};
     workers_.send(
@@ -127,7 +133,17 @@ void CheckpointScheduler::require_progress(RunningCheckpoint& running,
     running.is_log_delayed = is_log_delayed;
     running.is_urgent = is_urgent;
     running.required_fraction = fraction;
-    workers_.send(RequireProgress{running.partition, fraction, is_log_delayed, is_urgent});
+    RequireProgress progress{running.partition, fraction, is_log_delayed, is_urgent};
+    if (images != directory.get_partitions().end()) {
+      // The bound on disk use holds up to a log rate of a quarter of the highest checkpoint rate.
+      // A dominant partition needs more than that rate to be written within half of a round, which
+      // leaves the other half to its read-back and to the other partitions.
+      const double scan_log_bytes = static_cast<double>(round_log_bytes + 1) / 2;
+      progress.overdue_fraction = static_cast<double>(log_bytes) / scan_log_bytes;
+      progress.rate_factor =
+          std::max(1.0, static_cast<double>(images->second.get_data_bytes()) / 4 / scan_log_bytes);
+    }
+    workers_.send(progress);
   }
 }
 

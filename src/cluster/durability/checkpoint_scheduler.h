@@ -6,8 +6,8 @@
 namespace tessdb {
 
 // Decides when each partition of a node takes a checkpoint, and how fast. One runs at a time, so
-// the disk holds two checkpoints of at most one partition. With D bytes of data outside the largest
-// partition, a checkpoint starts after at most checkpoint_log_bytes + D/8 of log, and all
+// the disk holds two checkpoints of about one largest partition. With D bytes of data outside the
+// largest partition, a checkpoint starts after at most checkpoint_log_bytes + D/8 of log, and all
 // partitions finish within another checkpoint_log_bytes + D/4.
 class CheckpointScheduler {
  public:

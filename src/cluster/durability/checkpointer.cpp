@@ -17,7 +17,7 @@ void Checkpointer::start_scan(const CheckpointHeader& header, TimePoint now) {
   cursor_ = state_.start_snapshot();
   initial_bytes_ = state_.estimate_snapshot_bytes();
   scanned_bytes_ = 0;
-  required_bytes_ = 0;
+  required_bytes_ = overdue_bytes_ = 0;
   is_log_delayed_ = false;
   next_piece_time_ = now;
 }
@@ -66,8 +66,10 @@ void Checkpointer::handle_message(const Message& message) {
   dispatch_message<RequireProgress>(message, [&](const RequireProgress& progress) {
     is_urgent_ |= progress.is_urgent;
     is_log_delayed_ = progress.is_log_delayed;
-    required_bytes_ = static_cast<std::uint64_t>(
-        progress.fraction * static_cast<double>(state_.estimate_snapshot_bytes()));
+    const auto total_bytes = static_cast<double>(state_.estimate_snapshot_bytes());
+    required_bytes_ = static_cast<std::uint64_t>(progress.fraction * total_bytes);
+    overdue_bytes_ = static_cast<std::uint64_t>(progress.overdue_fraction * total_bytes);
+    rate_factor_ = progress.rate_factor;
   });
 }
 
@@ -111,6 +113,10 @@ void Checkpointer::scan_piece(Lsn applied_lsn, TimePoint now) {
 
 std::uint64_t Checkpointer::get_bytes_per_second() const {
   const DurabilitySettings& settings = channel_.get_settings();
+  if (scanned_bytes_ < overdue_bytes_) {
+    return static_cast<std::uint64_t>(
+        rate_factor_ * static_cast<double>(settings.checkpoint_max_bytes_per_second));
+  }
   // A scan that far exceeds the initial size follows inserts, and ends only by overtaking them.
   const bool follows_inserts =
       scanned_bytes_ > initial_bytes_ + initial_bytes_ / 8 + settings.disk_io_bytes;

@@ -50,6 +50,8 @@ class Checkpointer {
   std::uint64_t initial_bytes_ = 0;  // The estimated size at the start of the scan.
   std::uint64_t scanned_bytes_ = 0;
   std::uint64_t required_bytes_ = 0;
+  std::uint64_t overdue_bytes_ = 0;  // See RequireProgress for both.
+  double rate_factor_ = 1;
   bool is_log_delayed_ = false;
   bool is_urgent_ = false;  // It ignores `start_limit_`.
   Lsn start_limit_ = std::numeric_limits<Lsn>::max();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/durability/log_rate_meter.h"
 #include "protocol/epoch_numbers.h"
 
 namespace tessdb {
@@ -309,12 +310,22 @@ void ControlDurability::send_report(TimePoint now) {
                      .has_disk_failure = disk_.has_error || is_stalled,
                      .stop_phase = known_.stop_phase,
                      .is_fenced = fenced_worker_count_ == context_.get_worker_count(),
-                     .backlog_limit = disk_.backlog_limit};
+                     .backlog_limit = get_backlog_limit(now)};
   if (leader_) {
     handle_report({context_.self.node, context_.incarnation}, std::move(report), now);
   } else {
     send_to_peer(view_.leader, report);
   }
+}
+
+// The log lane reports nothing during its first slow batch, but the watermark waits behind it.
+std::uint64_t ControlDurability::get_backlog_limit(TimePoint now) const {
+  const Duration duration = now - watermark_request_time_;
+  if (disk_.backlog_limit > 0 || !is_syncing_watermark() ||
+      duration < settings_.epoch_interval / 2) {
+    return disk_.backlog_limit;
+  }
+  return LogRateMeter::estimate_stall_limit(settings_, disk_.peak_backlog_limit, duration);
 }
 
 void ControlDurability::update_log_limit() {

@@ -75,6 +75,7 @@ class ControlDurability final : public Actor {
   [[nodiscard]] bool is_syncing_watermark() const;
   void sync_watermark(TimePoint now);
   void send_report(TimePoint now);
+  [[nodiscard]] std::uint64_t get_backlog_limit(TimePoint now) const;
   void update_log_limit();
   void update_workers(TimePoint now);
   template <typename M>

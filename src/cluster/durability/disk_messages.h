@@ -81,7 +81,8 @@ struct DiskReport {
   bool has_error = false;
   std::uint64_t stored_partitions_number = 0;
   std::vector<PartitionId> counted_copies;  // The incoming partitions that the report includes.
-  std::uint64_t backlog_limit = 0;          // See LogRateMeter.
+  std::uint64_t backlog_limit = 0;          // See LogRateMeter for both.
+  std::uint64_t peak_backlog_limit = 0;
 
   friend bool operator==(const DiskReport&, const DiskReport&) = default;
 };
@@ -129,6 +130,9 @@ struct RequireProgress {
   double fraction = 0;
   bool is_log_delayed = false;  // Progress beyond `fraction` is then slower.
   bool is_urgent = false;       // The checkpoint must not wait for the disks of the witnesses.
+  // Below this fraction, checkpoint_max_bytes_per_second is multiplied by `rate_factor`.
+  double overdue_fraction = 0;
+  double rate_factor = 1;
 };
 
 // Worker to log lane.

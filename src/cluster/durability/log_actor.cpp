@@ -50,6 +50,7 @@ void LogActor::handle_message(const Message& message, TimePoint now) {
 TimePoint LogActor::poll(TimePoint now) {
   if (const std::optional<SyncedBatch> batch = std::exchange(unmeasured_batch_, {})) {
     rate_meter_.record_batch(batch->record_bytes, batch->start_time, now);
+    rate_meter_.record_write(batch->written_bytes, batch->start_time, now);
     // Frames leave when poll returns, and the next batch may take long.
     if (rate_meter_.get_backlog_limit(now) != last_report_.backlog_limit) {
       send_report(now);
@@ -209,8 +210,9 @@ Status LogActor::write_batch(TimePoint now) {
   const std::uint64_t previous_bytes = directory_->get_appended_bytes();
   TESSDB_RETURN_IF_ERROR(directory_->append_entries(batch));
   sync_count_.add();
-  written_bytes_.add(static_cast<std::int64_t>(directory_->get_appended_bytes() - previous_bytes));
-  SyncedBatch& synced = unmeasured_batch_.emplace(SyncedBatch{0, now});
+  SyncedBatch& synced = unmeasured_batch_.emplace(
+      SyncedBatch{0, directory_->get_appended_bytes() - previous_bytes, now});
+  written_bytes_.add(static_cast<std::int64_t>(synced.written_bytes));
   std::map<PartitionId, EntrySynced> last_entries;
   for (const ByteView encoded_entry : batch) {
     const auto entry = Decoder(encoded_entry).read<LogEntry>();
@@ -272,7 +274,8 @@ void LogActor::send_report(TimePoint now) {
   DiskReport report{.synced_request_number = synced_request_number_,
                     .last_write_epoch = last_write_epoch_,
                     .has_error = retry_time_.has_value(),
-                    .backlog_limit = rate_meter_.get_backlog_limit(now)};
+                    .backlog_limit = rate_meter_.get_backlog_limit(now),
+                    .peak_backlog_limit = rate_meter_.get_peak_limit(now)};
   if (directory_) {
     directory_->count_current_copies(durable_epoch_, highest_reported_epoch_);
     report.summary = directory_->summarize();

@@ -32,6 +32,7 @@ class LogActor final : public Actor {
   };
   struct SyncedBatch {
     std::uint64_t record_bytes = 0;
+    std::uint64_t written_bytes = 0;
     TimePoint start_time;
   };
 

@@ -19,11 +19,37 @@ class LogRateMeter {
     if (duration < settings_.epoch_interval) {
       bytes_per_second_ = std::max(bytes_per_second_, rate);
     } else {
-      has_slow_large_batch_ =
-          (has_slow_large_batch_ && now < expiry_time_) || 2 * byte_count >= get_lowest_limit();
+      has_slow_large_batch_ = (has_slow_large_batch_ && now < expiry_time_) ||
+                              2 * byte_count >= get_lowest_limit(settings_);
       bytes_per_second_ = std::max(rate, now < expiry_time_ ? bytes_per_second_ / 2 : 0);
       expiry_time_ = now + settings_.max_durable_lag;
     }
+  }
+
+  // `byte_count` includes padding, so the batches of an idle node also show what the disk can do.
+  void record_write(std::uint64_t byte_count, TimePoint start_time, TimePoint now) {
+    const Duration duration = std::max<Duration>(now - start_time, 1us);
+    const auto limit = static_cast<std::uint64_t>(static_cast<double>(byte_count) *
+                                                  (settings_.max_durable_lag / 5.0 / duration));
+    if (duration < settings_.epoch_interval && limit >= get_peak_limit(now)) {
+      peak_limit_ = limit;
+      peak_expiry_time_ = now + settings_.max_durable_lag;
+    }
+  }
+
+  // Returns the backlog limit for the highest rate of the recent short writes, or 0 without one.
+  [[nodiscard]] std::uint64_t get_peak_limit(TimePoint now) const {
+    return now < peak_expiry_time_ ? peak_limit_ : 0;
+  }
+
+  // Returns the backlog limit of a disk that was not slow, and has now been busy with one operation
+  // for `duration`. A fast disk keeps a high limit through a short stall.
+  static std::uint64_t estimate_stall_limit(const DurabilitySettings& settings,
+                                            std::uint64_t peak_limit, Duration duration) {
+    const double epoch_count = std::max(1.0, 1.0 * duration / settings.epoch_interval);
+    return std::max(
+        get_initial_limit(settings, peak_limit),
+        static_cast<std::uint64_t>(static_cast<double>(peak_limit) / epoch_count / epoch_count));
   }
 
   // Returns how many bytes of records may wait for the disk, or 0 for no limit. A commit waits for
@@ -31,8 +57,9 @@ class LogRateMeter {
   [[nodiscard]] std::uint64_t get_backlog_limit(TimePoint now) const {
     const auto limit = static_cast<std::uint64_t>(static_cast<double>(bytes_per_second_) *
                                                   (settings_.max_durable_lag / 5.0s));
-    const std::uint64_t min_limit =
-        has_slow_large_batch_ ? get_lowest_limit() : settings_.log_batch_bytes;
+    const std::uint64_t min_limit = has_slow_large_batch_
+                                        ? get_lowest_limit(settings_)
+                                        : get_initial_limit(settings_, get_peak_limit(now));
     return now < expiry_time_ ? std::max(limit, min_limit) : 0;
   }
 
@@ -43,14 +70,23 @@ class LogRateMeter {
   }
 
  private:
-  [[nodiscard]] std::uint64_t get_lowest_limit() const {
-    return std::min<std::uint64_t>(settings_.log_batch_bytes, 256 * kKiB);
+  static std::uint64_t get_lowest_limit(const DurabilitySettings& settings) {
+    return std::min<std::uint64_t>(settings.log_batch_bytes, 256 * kKiB);
+  }
+  // Applies until a large batch has shown the rate.
+  static std::uint64_t get_initial_limit(const DurabilitySettings& settings,
+                                         std::uint64_t peak_limit) {
+    return peak_limit == 0 ? settings.log_batch_bytes
+                           : std::clamp<std::uint64_t>(peak_limit, get_lowest_limit(settings),
+                                                       settings.log_batch_bytes);
   }
 
   const DurabilitySettings& settings_;
   std::uint64_t bytes_per_second_ = 0;
   bool has_slow_large_batch_ = false;  // One slow sync of a few records does not show a low rate.
   TimePoint expiry_time_ = TimePoint::min();
+  std::uint64_t peak_limit_ = 0;
+  TimePoint peak_expiry_time_ = TimePoint::min();
 };
 
 }  // namespace tessdb

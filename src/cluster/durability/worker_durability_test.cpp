@@ -338,6 +338,27 @@ TEST_F(LargePartitionTest, LogDoesNotGrowWithTheOnlyLargePartition) {
   EXPECT_LE(max_log_bytes, 2 * (128 + 32) * kKiB + kWaitingLogBytes);
 }
 
+class DominantPartitionTest : public WorkerDurabilityTest {
+ protected:
+  DominantPartitionTest()
+      : WorkerDurabilityTest({.log_segment_bytes = 32 * kKiB,
+                              .checkpoint_log_bytes = 128 * kKiB,
+                              .checkpoint_bytes_per_second = 100 * kKiB,
+                              .checkpoint_max_bytes_per_second = 512 * kKiB}) {}
+};
+
+// At the highest rate of the settings, each checkpoint would take 4 s, or 400 KiB of log.
+TEST_F(DominantPartitionTest, CheckpointExceedsItsRateToKeepTheBoundOnDiskUse) {
+  write_rows(0, 2000);
+  run_for(15s);
+  const std::int64_t initial_count = get_metric("checkpoints_total");
+  for (int step = 0; step < 200; ++step) {
+    write_rows(step, 5);
+    run_for(50ms);
+  }
+  EXPECT_GE(get_metric("checkpoints_total") - initial_count, 14);
+}
+
 // Only a repair causes a checkpoint after the first ones.
 class FileRepairTest : public WorkerDurabilityTest {
  protected:

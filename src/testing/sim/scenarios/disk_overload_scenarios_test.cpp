@@ -46,6 +46,14 @@ TEST_P(DiskOverloadScenarioTest, GroupCommitsAtTheRateOfItsDisks) {
   EXPECT_GT(get_counter("disk_overload_refusals_total"), 0);
 }
 
+TEST_P(DiskOverloadScenarioTest, WritesAreLimitedBeforeTheFirstSlowBatchEnds) {
+  start_cluster_with_slow_disks({});
+  stall_disks({kA, kB}, 1500ms);
+  EXPECT_GT(measure_commit_gap(1400ms) / 1ms, 100);
+  EXPECT_GT(get_counter("disk_overload_refusals_total"), 0);
+  commit_write();
+}
+
 TEST_P(DiskOverloadScenarioTest, OneSlowDiskLimitsNoWrite) {
   start_cluster_with_slow_disks({kA});
   EXPECT_LE(measure_commit_gap(4s) / 1ms, 200);

@@ -44,8 +44,6 @@ def write_rows(server, key, end_time):
     return commit_times
 
 
-@pytest.mark.xfail(reason="RES15: writes have no limit until the first slow batch ends",
-                   raises=AssertionError)
 def test_commits_continue_on_overloaded_slow_disks(start_cluster, tmp_path, monkeypatch):
     library_path = tmp_path / "slow_disk.so"
     run_program(["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"], input=SLOW_DISK_SOURCE)
