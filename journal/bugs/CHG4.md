@@ -7,7 +7,7 @@
   begun. Such a cluster answers `expired` for an unknown session with another tag, which includes the untagged IDs of
   earlier libraries. The library asks for the outcome instead of executing such an ID.
 - **Twins:** an epoch of the source cluster was `durable` in the restored one, and equal log positions gave equal row
-  versions. A generation now counts from an offset that 10 of those bits select (ENG91), and the library refuses an epoch with
+  versions. A generation now counts from an offset that the same 16 bits select (ENG91), and the library refuses an epoch with
   another offset. A visible row version includes a hash of the cluster ID. An archived session takes up to 7 bytes more.
   Tests: `test_commit_after_backup_is_not_durable_in_restored_cluster`, `ForeignEpochTest` and
   `RowVersionTest.DiffersBetweenClustersWithTheSameHistory`.

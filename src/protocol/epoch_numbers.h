@@ -16,7 +16,7 @@ inline constexpr std::uint64_t kEpochOffsetSpacing = 1'000'000'000;
 // Returns the number before the first epoch of a new generation, one of 1,024. Applications pack an
 // epoch into 64 bits, so numbers stay below 2^40 for 95 years at the default epoch_interval.
 constexpr std::uint64_t get_epoch_offset(ClusterId cluster) {
-  return ((cluster.value >> 54) + 1) * kEpochOffsetSpacing;
+  return ((cluster.value >> 48) + 63) / 64 * kEpochOffsetSpacing;
 }
 
 // Returns the offset of the generation of `epoch`, which belongs to `cluster`.

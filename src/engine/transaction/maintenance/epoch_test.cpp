@@ -112,7 +112,7 @@ TEST(SubtractEpochsTest, ContinuesInAGenerationOfAnEarlierRelease) {
 TEST(ForeignEpochTest, NumbersOfEveryClusterFitIn40Bits) {
   constexpr std::uint64_t kEpochsIn90Years = 90ULL * 365 * 24 * 3600 * 25;
   EXPECT_LT(get_first_epoch({.cluster_id = {UINT64_MAX}}).number + kEpochsIn90Years, 1ULL << 40);
-  EXPECT_GT(get_first_epoch({.cluster_id = {1}}).number, kEpochOffsetSpacing);
+  EXPECT_GT(get_first_epoch({.cluster_id = {1ULL << 48}}).number, kEpochOffsetSpacing);
 }
 
 TEST(ForeignEpochTest, OnlyAnUpgradedClusterHasEpochsWithoutAnOffset) {
