@@ -14,6 +14,7 @@
   filters and index bounds. Each gateway thread now scans such a table once for the lengths of the padded values in its keys and
   indexes (`char_padding.h`); no write adds one. A column that has some, or is in no index, is trimmed when it is read. An equality on a
   key becomes one exact lookup for each length, and an insert or a write of a unique key looks for duplicates in the same way.
+  All forms of a key have one footprint; without that, seed 7105 of the test got a false 40001.
 - **Not covered:** the library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
   take two stored paddings of one value for duplicates.
 - **Cost:** in a table of an earlier release, a program with a `char(n)` key shorter than `n` is dependent, and a miss or an insert

@@ -5,9 +5,10 @@
 - **Cause:** only `CREATE INDEX` compared an explicit name with those of other tables.
 - **Fix:** both statements compare it, and check again afterwards, as in GW67. After a collision, `CREATE TABLE` drops its table if
   that is still empty, and starts again.
-- **Twins:** the name of a primary key was not compared, nor was a new name with those of primary keys and tables.
-- **Not covered:** a new table may have the name of an index. If another session inserts into a colliding table before that
-  check, both names stay.
+- **Twins:** the name of a primary key was not compared, nor was a new name with those of primary keys and tables, nor that of
+  a new table with those of indexes.
+- **Not covered:** both names stay if another session inserts into a colliding table before that check, or if a table is created
+  at the same time as an index with the table's own name.
 - **Cost:** one more fetch of the catalog after a statement that adds a unique key or names a primary key.
 - **Test:** three tests in `tests/gateway/test_index_builds.py`, which fail without the fixes:
   `test_constraint_does_not_take_the_index_name_of_another_table`, `test_primary_keys_share_their_names_with_indexes_and_tables`

@@ -7,7 +7,8 @@
 - **Fix:** a request whose reply can exceed 1 MiB first reserves twice its largest size, and waits in arrival order if that is not
   free (`reply_reservation.h`). One such request at a time runs regardless, because most replies are small. A read or dry run
   whose reply does not fit fails with 53200 before it is copied.
-- **Twins:** a commit cannot fail after its reply, so one that returns rows needs its whole reservation. A scan counts a page of each
+- **Twins:** a commit cannot fail after its reply, so one that returns rows has a dry run first unless its whole reservation is free.
+  A scan counts a page of each
   partition. A refused reply enlarges a receive buffer for up to 4 s, so above 85% the next large request waits that long.
 - **Cost:** two atomic operations for such a request. A gateway runs one range or prefix read at a time for each 36 MiB that are free.
 - **Test:** `test_small_reads_continue_beside_unfetched_results` in `tests/gateway/test_session_memory.py`. Without the fix, its

@@ -63,7 +63,8 @@ def test_primary_keys_share_their_names_with_indexes_and_tables(compare):
             *(sql.format(name) for name in ("code_index", "a_pkey", "b_key", "b") for sql in (
                 "CREATE TABLE c (id int CONSTRAINT {} PRIMARY KEY)",
                 "CREATE TABLE c (id int CONSTRAINT {} UNIQUE)", "CREATE INDEX {} ON d (id)",
-                "CREATE INDEX IF NOT EXISTS {} ON d (id)",
+                "CREATE INDEX IF NOT EXISTS {} ON d (id)", "CREATE TABLE {} (id int)",
+                "CREATE TABLE IF NOT EXISTS {} (id int)",
                 "ALTER TABLE d ADD CONSTRAINT {} UNIQUE (id)")),
             "CREATE TABLE d_id_idx (id int)", "CREATE INDEX ON d (id)", "DROP INDEX d_id_idx1")
 

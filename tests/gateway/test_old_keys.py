@@ -133,7 +133,7 @@ def generate_char_statement(generator):
         f"{insertion} ON CONFLICT (id, part) DO UPDATE SET amount = item.amount + 1 RETURNING *"])
 
 
-@pytest.mark.parametrize("seed", list_seeds(1))
+@pytest.mark.parametrize("seed", sorted({7105, *list_seeds(1)}))
 def test_partly_padded_values_match_postgres(shared_cluster, gateway, compare, tmp_path, seed):
     generator = random.Random(seed)
     codes = generator.sample("abcdefgh", 8)

@@ -130,6 +130,8 @@ def test_small_reads_continue_beside_unfetched_results(start_small_cluster, sql)
                 connection.pgconn.flush()
                 select.select([connection], [], [], 10)
             assert observer.execute("SELECT count(id) FROM item WHERE kind = 0").fetchone() == (3,)
+            assert observer.execute("UPDATE item SET data = data WHERE id BETWEEN -100 AND 2 "
+                                    "RETURNING id").rowcount == 3
             assert read_peak_bytes(server) < host_bytes
         wait_until(lambda: execute_statement(observer, "SELECT * FROM item WHERE kind = 1")["rows"],
                    "free memory")

@@ -68,6 +68,10 @@ Definition translate_creation(const ParseNode& statement, const SchemaCache& sch
                               const FormatContext& time) {
   TableSchema table = translate_table(statement, time, schema);
   if (!schema.get_tables().contains(table.name)) {
+    if (statement["if_not_exists"] && is_name_used_elsewhere(schema, table.name, table.name)) {
+      return {"CREATE TABLE", true};
+    }
+    reject_used_index_name(schema, table.name, table.name);
     for (const std::string& name : list_key_names(table)) {
       reject_used_index_name(schema, table.name, name);
     }

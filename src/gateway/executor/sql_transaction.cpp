@@ -54,6 +54,15 @@ std::vector<Footprint> list_exclusion_keys(std::span<const SqlTable* const> tabl
   return keys;
 }
 
+// The reply to a commit cannot be refused, whereas that to a dry run needs only its actual size.
+bool lacks_reply_memory(const std::vector<Step>& steps) {
+  std::size_t byte_count = 0;
+  for (const Step& step : steps) {
+    byte_count += step.is_write() ? step.compute_max_result_size() : 0;
+  }
+  return !can_reserve_reply(std::min(byte_count, kMaxResultsSize));
+}
+
 // Sets Step::last_unique_update_offset.
 void link_unique_updates(std::span<Step> steps) {
   while (!steps.empty() && !steps.back().updates_unique_columns) {
@@ -87,7 +96,8 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   }
   const std::size_t first_index = steps_.size();
   const bool can_release_claims = request_released_values(steps);
-  mode = can_release_claims ? Mode::kDryRun : mode;
+  mode = can_release_claims || (mode == Mode::kCommit && lacks_reply_memory(steps)) ? Mode::kDryRun
+                                                                                    : mode;
   link_unique_updates(steps);
   for (Step& step : steps) {
     if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
@@ -187,7 +197,9 @@ bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<Footprint> key
 }
 
 void SqlTransaction::exclude_writers(std::span<const SqlTable* const> tables) {
-  write_exclusion_.emplace(cluster_.row_locks, list_exclusion_keys(tables), task_);
+  if (!tables.empty()) {
+    write_exclusion_.emplace(cluster_.row_locks, list_exclusion_keys(tables), task_);
+  }
 }
 
 void SqlTransaction::confirm_tables() {

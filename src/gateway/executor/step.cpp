@@ -3,6 +3,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <numeric>
 
+#include "engine/program/conversion.h"
 #include "engine/program/key_encoding.h"
 #include "tessdb/limits.h"
 
@@ -36,6 +37,24 @@ Footprint make_value_footprint(const SqlTable& table, const UniqueKey& key,
   return hash;
 }
 
+// A step can reach a row under any padding of its key, so all of them have the same footprints.
+// `columns` are the indexes in `row` of the first primary key columns.
+std::optional<std::string> encode_trimmed_key(const SqlTable& table, RowView row,
+                                              std::size_t offset,
+                                              std::span<const std::uint16_t> columns) {
+  if (!table.char_padding) {
+    return encode_key(row, offset, columns);
+  }
+  std::vector<ValueView> trimmed(row.begin(), row.end());
+  for (std::size_t position = 0; position < columns.size(); ++position) {
+    if (ValueView& value = trimmed[offset + columns[position]];
+        !value.is_null() && table.may_have_padding(table.definition->key_columns[position])) {
+      value = trim_spaces(value.get_string());
+    }
+  }
+  return encode_key(trimmed, offset, columns);
+}
+
 void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
   const KeyKind key_kind = step.operation->operation.key.kind;
   const Footprint any_write = make_footprint(*plan.target.table, WriteScope::kAny);
@@ -53,8 +72,9 @@ void add_row_footprints(const TableOperation& plan, RowView row, Step& step) {
     return;
   }
   const Table& table = *plan.target.table->definition;
-  const auto partition_key = encode_key(
-      row, plan.target.offset, std::span(table.key_columns).first(table.partition_key_length));
+  const auto partition_key =
+      encode_trimmed_key(*plan.target.table, row, plan.target.offset,
+                         std::span(table.key_columns).first(table.partition_key_length));
   const Footprint prefix_write =
       make_footprint(*plan.target.table, WriteScope::kByPrefix, partition_key);
   step.partition_key =
@@ -200,9 +220,9 @@ std::optional<std::string> encode_key(RowView row, std::size_t offset,
 }
 
 Footprint get_row_footprint(const TableOperation& plan, RowView row) {
-  return make_footprint(
-      *plan.target.table, WriteScope::kByPrimaryKey,
-      encode_key(row, plan.target.offset, plan.target.get_definition().key_columns));
+  return make_footprint(*plan.target.table, WriteScope::kByPrimaryKey,
+                        encode_trimmed_key(*plan.target.table, row, plan.target.offset,
+                                           plan.target.get_definition().key_columns));
 }
 
 Footprints list_row_dependencies(const SqlTable& table, const PrimaryKey& key) {
@@ -210,9 +230,11 @@ Footprints list_row_dependencies(const SqlTable& table, const PrimaryKey& key) {
   std::vector<std::uint16_t> columns(key.size());
   std::iota(columns.begin(), columns.end(), 0);
   const auto partition_columns = std::span(columns).first(table.definition->partition_key_length);
-  return {make_footprint(table, WriteScope::kByUniqueKey),
-          make_footprint(table, WriteScope::kByPrefix, encode_key(row, 0, partition_columns)),
-          make_footprint(table, WriteScope::kByPrimaryKey, encode_key(row, 0, columns))};
+  return {
+      make_footprint(table, WriteScope::kByUniqueKey),
+      make_footprint(table, WriteScope::kByPrefix,
+                     encode_trimmed_key(table, row, 0, partition_columns)),
+      make_footprint(table, WriteScope::kByPrimaryKey, encode_trimmed_key(table, row, 0, columns))};
 }
 
 Footprint get_unique_value_footprint(const TableOperation& plan, std::size_t unique_key_index,

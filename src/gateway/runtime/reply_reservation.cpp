@@ -102,6 +102,11 @@ ReplyReservation::~ReplyReservation() {
   }
 }
 
+bool can_reserve_reply(std::uint64_t max_reply_bytes) {
+  return max_reply_bytes <= kMaxUnreservedReplyBytes ||
+         kReplyCopyCount * max_reply_bytes <= get_free_memory();
+}
+
 Status check_reply_memory(const TransactionResult& reply) {
   std::uint64_t byte_count = 0;
   for (std::size_t index = 0; index < reply.size(); ++index) {

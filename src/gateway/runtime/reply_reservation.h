@@ -22,6 +22,8 @@ class ReplyReservation {
   std::uint64_t byte_count_ = 0;
 };
 
+// Returns true if the free memory suffices for a reservation that is not refusable.
+bool can_reserve_reply(std::uint64_t max_reply_bytes);
 // Returns kOutOfMemory unless a session may keep `reply`, which is still in the receive buffer.
 Status check_reply_memory(const TransactionResult& reply);
 

@@ -208,7 +208,8 @@ bool RowLockSet::acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_w
 
 WriteExclusion::WriteExclusion(RowLockTable& table, std::vector<std::uint64_t> keys,
                                SessionTask& task)
-    : table_(table), locks_(table, RowLockTable::Mode::kExclusive, task) {
+    : table_(table),
+      locks_(table, RowLockTable::Mode::kExclusive, task, RowLockTable::Scope::kTable) {
   locks_.acquire_locks(std::move(keys));
   ++table_.write_exclusion_count_;
 }
