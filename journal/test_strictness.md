@@ -13,7 +13,7 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | TEST1 | One witness's overflow excuses its group |
 | TEST2 | The takeover waits for the backfill (MEMB60) |
 | TEST4 | A restarted witness's files do not count |
-| TEST15, TEST27 | The refusals of RES40 are expected, and large requests are not in the budget |
+| TEST27 | The memory of a large request is a reserve, not a counter (RES40) |
 | TEST32 | The signals are a loop at real-time priority |
 
 ## Changed tests that an independent model found weaker
@@ -31,5 +31,5 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | `TestDatabase` | Does not check memory growth while an index is unfinished | Only that index's table is exempt |
 | `test_faults.py` | Has a fixed default seed | Kept, so that a run can be repeated |
 | Real-process tests of HIST12, RES15, RES14, DOC1, DOC4, DOC6 and DOC9 | Deleted or skipped with their fixes | Restored; those that still fail are expected to |
-| Real-process tests of HIST9, OPS45, MEMB22, MEMB23, MEMB26, MEMB40 and DISK4 | Replaced by simulated ones | Open. The checkers of the partition tests cover HIST9 |
+| Real-process tests of HIST9, MEMB22, MEMB23, MEMB26, MEMB40 and DISK4 | Replaced by simulated ones | Open. The checkers of the partition tests cover HIST9 |
 | `EmptyPeerEndsTheWait...` | Restarts all peers instead of one | Kept |

@@ -6,4 +6,4 @@
 - **Fix:** it replaces the home unless a known key needs it. A program of up to 64 operations with a null key is dependent, so that
   key has no partition. A larger one stays planned, because of its limits.
 - **Cost:** such a small program takes the dependent path.
-- **Test:** `SkippedOperationTest.OnlyAKnownKeyNeedsItsPartition`.
+- **Test:** `SkippedOperationTest.OnlyAKnownKeyNeedsItsPartition` and `FailoverTest.ReplacesAnOfflineHomeThatNoKnownKeyNeeds`.

@@ -7,4 +7,3 @@
   declaration loses.
 - **Cost:** none. The wait remains, because the arbitrator may hold acknowledged commits.
 - **Test:** `DeclarationTest.WaitForTheLogOfTheArbitratorIsReported`.
-- **Check:** the test was not seen to fail without this fix.

@@ -10,5 +10,6 @@
 - **First case:** no row is lost any more. The tester's script still fails, because it counts that exit as a crash.
 - **Twins:** a client ignores a view of a diverged history while it reaches a serving node.
 - **Cost:** in groups of 3, a declaration can use 300,000 of the 16 million terms.
-- **Test:** `DeclarationTest.HistoriesOfOppositeDeclarationsDoNotMerge`. It replaces an expected failure that required the
+- **Test:** `DeclarationTest.HistoriesOfOppositeDeclarationsDoNotMerge`, and with real processes
+  `test_history_of_an_earlier_opposite_declaration_does_not_return`. They replace an expected failure that required the
   later declaration to have the higher generation, which two sides without contact cannot arrange.

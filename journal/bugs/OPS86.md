@@ -5,4 +5,5 @@
 - **Cause:** only a log that the arbitrator held revealed the stall, so it looked healthy after each release.
 - **Fix:** an unsynced voter state counts too. After a drain the arbitrator is no longer replaced at all (MEMB62).
 - **Cost:** none.
-- **Test:** `ViewPlannerTest.ReplacesAnArbitratorWithABadDiskIfTheAbsentNodesWereDeclared`.
+- **Test:** `ViewPlannerTest.ReplacesAnArbitratorWithABadDiskIfTheAbsentNodesWereDeclared`. It first passed without the fix,
+  because it left the bad witness disk in the report.

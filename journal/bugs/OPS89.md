@@ -5,4 +5,4 @@
 - **Cause:** the line end became the delimiter, so the end of the text began another field forever.
 - **Fix:** such a line declares nothing. `--delimiter` accepts no line end.
 - **Cost:** none.
-- **Test:** `CsvTest.SkipsTitlesAndAQuotedDelimiterLine`. Only the fuzzer's input was run without the fix.
+- **Test:** `CsvTest.SkipsTitlesAndAQuotedDelimiterLine`.

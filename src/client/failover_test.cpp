@@ -77,6 +77,22 @@ TEST_F(FailoverTest, FailsRequestsOfAnOfflineGroupAtOnceAndNamesIt) {
   EXPECT_EQ(results_.back().get_code(), kOk);
 }
 
+TEST_F(FailoverTest, ReplacesAnOfflineHomeThatNoKnownKeyNeeds) {
+  Program program;
+  program.erase("account", {program.evaluate({parameter(0)}).get_result(0)});
+  const PreparedTransaction erasure(program);
+  start(erasure);
+  const Send first = take_send();
+  commit(first);
+  const GroupId group = view.topology.get_group(first->header.partition);
+  view.groups[group.value].seal =
+      Seal{.partitions = std::vector<PartitionSeal>(view.groups.front().primaries.size())};
+  ++view.number.value;
+  notify_subscribers();
+  start(erasure);
+  EXPECT_NE(view.topology.get_group(take_send()->header.partition), group);
+}
+
 TEST_F(FailoverTest, ReplacesSubscriptionsThatAreSilentWhileARequestStalls) {
   start(read_);
   pause_node(take_send().receiver.node);

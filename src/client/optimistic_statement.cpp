@@ -105,34 +105,88 @@ bool can_write_any(const OptimisticStatement& statement, const Catalog& catalog,
   });
 }
 
-// Adds the columns by whose values `operation` selects rows, other than those of the primary key.
-void add_selecting_columns(const Operation& operation, const Table& table,
-                           std::bitset<kMaxColumnCount>& columns) {
+// The rows that an operation selects by an index or a unique key.
+struct RowSelection {
+  bool operator==(const RowSelection&) const = default;
+
+  std::bitset<kMaxColumnCount> columns;              // Their values decide whether a row is one.
+  std::map<std::uint16_t, Value> required_values{};  // By column index. None is null.
+};
+
+// Adds nothing if `operation` selects rows by their primary key.
+void add_selection(const Operation& operation, const Table& table,
+                   const OptimisticStatement& statement, std::vector<RowSelection>& selections) {
+  constexpr std::size_t kMaxComparedSelectionCount = 16;
+  RowSelection selection;
+  std::span<const std::uint16_t> key_columns;
   for (std::size_t index = 0; index < table.indexes.size(); ++index) {
     if (table.schema.indexes[index].name == operation.key.unique_key) {
-      columns |= table.indexes[index].used_columns;
+      selection.columns = table.indexes[index].used_columns;
+      key_columns = table.indexes[index].columns;
     }
   }
   for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
     if (table.schema.unique_keys[index].name == operation.key.unique_key) {
-      for (const std::uint16_t column_index : table.unique_keys[index].columns) {
-        columns.set(column_index);
+      key_columns = table.unique_keys[index].columns;
+    }
+  }
+  for (std::size_t index = 0; index < key_columns.size(); ++index) {
+    selection.columns.set(key_columns[index]);
+    if (index < operation.key.values.size()) {
+      const ColumnSchema& column = table.schema.columns[key_columns[index]];
+      if (Value value = get_key_value(operation.key.values[index], column, statement);
+          !value.is_null()) {
+        selection.required_values.emplace(key_columns[index], std::move(value));
       }
     }
   }
+  if (selections.size() == kMaxComparedSelectionCount) {
+    selections.back() = {selections.back().columns | selection.columns};
+  } else if (selection.columns.any() && std::ranges::count(selections, selection) == 0) {
+    selections.push_back(std::move(selection));
+  }
 }
 
-// Returns true if the stored row can decide whether `write` changes one of `columns`. A plain
-// insert has the same effect whenever it succeeds.
-bool may_change_columns(const Operation& write, const Table& table,
-                        const std::bitset<kMaxColumnCount>& columns) {
-  if (write.kind == OperationKind::kInsert || write.kind == OperationKind::kUpsert) {
-    return columns.any() && (write.kind == OperationKind::kUpsert || !write.conditions.empty());
-  }
-  return std::ranges::any_of(write.assignments, [&](const Assignment& assignment) {
-    const std::optional<std::uint16_t> column_index = table.find_column(assignment.column);
-    return !column_index || columns[*column_index];
+// Returns true if a row with `assignments` is outside `selection`, whatever it was before.
+bool excludes_row(const std::vector<Assignment>& assignments, bool is_new_row,
+                  const RowSelection& selection, const Table& table,
+                  const OptimisticStatement& statement) {
+  return std::ranges::any_of(selection.required_values, [&](const auto& entry) {
+    const auto& [column_index, required_value] = entry;
+    const ColumnSchema& column = table.schema.columns[column_index];
+    const auto assignment = std::ranges::find(assignments, column.name, &Assignment::column);
+    if (assignment == assignments.end()) {
+      return is_new_row && std::ranges::count(table.key_columns, column_index) == 0 &&
+             column.computed_default.is_empty() && column.default_value.is_null();
+    }
+    const Value value = get_key_value(assignment->value, column, statement);
+    return !value.is_null() && compare_values(value, required_value).value_or(0) != 0;
   });
+}
+
+// Returns true if the stored row can decide whether `write` moves it into or out of `selection`.
+bool may_change_selection(const Operation& write, const RowSelection& selection, const Table& table,
+                          const OptimisticStatement& statement) {
+  const auto may_move_row = [&](const std::vector<Assignment>& assignments) {
+    const bool assigns_selecting_column =
+        std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+          const std::optional<std::uint16_t> column_index = table.find_column(assignment.column);
+          return !column_index || selection.columns[*column_index];
+        });
+    return assigns_selecting_column &&
+           !(write.key.kind == KeyKind::kPrimary && write.conditions.empty() &&
+             excludes_row(assignments, false, selection, table, statement));
+  };
+  const auto may_add_row = [&] {
+    return !excludes_row(write.assignments, true, selection, table, statement);
+  };
+  if (write.kind == OperationKind::kInsert) {
+    // A plain insert has the same effect whenever it succeeds.
+    return !write.conditions.empty() && may_add_row();
+  }
+  return (write.kind == OperationKind::kUpsert && may_add_row()) ||
+         may_move_row(write.conflict_assignments.empty() ? write.assignments
+                                                         : write.conflict_assignments);
 }
 
 bool uses_row_version(Operation& operation) {
@@ -240,7 +294,7 @@ void OptimisticStatement::omit_buffered_reads(std::uint32_t buffered_count, bool
     return;
   }
   std::vector<Operation>& operations = edit_program().operations;
-  std::map<TableId, std::bitset<kMaxColumnCount>> selecting_columns;
+  std::map<TableId, std::vector<RowSelection>> selections;
   for (std::size_t index = operations.size(); index-- > 0;) {
     Operation& operation = operations[index];
     const Result<const Table*> found = catalog.find_table(operation.table);
@@ -249,11 +303,14 @@ void OptimisticStatement::omit_buffered_reads(std::uint32_t buffered_count, bool
     }
     const Table& table = **found;
     if (index < buffered_count && operation.row_limit.is_empty() && !uses_row_version(operation) &&
-        !may_change_columns(operation, table, selecting_columns[table.id]) &&
+        std::ranges::none_of(selections[table.id],
+                             [&](const RowSelection& selection) {
+                               return may_change_selection(operation, selection, table, *this);
+                             }) &&
         !(checks_unique_keys && can_change_unique_key(operation, table.schema))) {
       operation.conditions.push_back({true, ConditionAction::kOmitReads});
     }
-    add_selecting_columns(operation, table, selecting_columns[table.id]);
+    add_selection(operation, table, *this, selections[table.id]);
   }
 }
 

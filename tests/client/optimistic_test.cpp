@@ -285,6 +285,31 @@ TEST_F(OptimisticTest, BufferedWriteConflictsOnlyIfItsRowIsRead) {
   }
 }
 
+TEST_F(OptimisticTest, BufferedWriteWhoseValueAReadExcludesCausesNoConflict) {
+  insert_accounts(2);
+  const Program credit = make_update({0}, "balance", column("balance") + 1);
+  const auto make_upsert = [](const std::string& column_name, const Expression& value) {
+    Program program;
+    program.upsert("account", {0})
+        .set(column_name, value)
+        .set_on_conflict("balance", column("balance") + 1);
+    return program;
+  };
+  // The last one would add the read value if the row were absent.
+  const std::vector<std::pair<Program, ErrorCode>> cases = {
+      {make_upsert("balance", 1), kOk},
+      {make_upsert("phone", make_phone(0)), kOk},
+      {make_update({0}, "phone", make_phone(0)), kOk},
+      {make_upsert("phone", make_phone(7)), kConflict}};
+  for (const auto& [write, expected] : cases) {
+    OptimisticTransaction transaction(*client_);
+    transaction.write(write);
+    ASSERT_THAT(transaction.execute(make_read(by_phone(make_phone(7)))), IsOk());
+    ASSERT_THAT(client_->execute(credit), IsOk());
+    EXPECT_EQ(transaction.commit().get_code(), expected);
+  }
+}
+
 TEST_F(OptimisticTest, ConflictsIfABufferedWriteWouldNowMatchAnEarlierRead) {
   insert_accounts(1);
   OptimisticTransaction transaction(*client_);

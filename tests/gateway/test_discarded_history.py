@@ -48,3 +48,35 @@ def test_declaration_that_continues_from_memory(start_cluster, survivors, others
         assert server.run_psql("SELECT * FROM item ORDER BY id") == "1|\n3|new"
         assert cluster.run_command("outcome", kept_id).stdout.startswith("committed")
         assert cluster.run_command("outcome", lost_id).stdout.startswith("aborted")
+
+
+def test_history_of_an_earlier_opposite_declaration_does_not_return(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
+        insert_durably(cluster, server, "0")
+    cluster.wait_for_durable_epochs(3)
+    generations = []
+    for node_id, running_ids, declared in ((1, cluster.process_ids, "0,2"),
+                                           (2, [ARBITRATOR, 1], "0,1")):
+        cluster.pause_and_kill_nodes(*running_ids)
+        cluster.start_nodes(node_id)
+        declare_stopped(cluster, declared)
+        generations.append(cluster.get_status()["generation"])
+        # The only live node needs an arbitrator for durable epochs.
+        cluster.erase_disks(ARBITRATOR)
+        cluster.start_nodes(ARBITRATOR)
+        with open_gateway(cluster, thread_count=1) as server:
+            insert_durably(cluster, server, node_id)
+    assert generations[0] != generations[1]
+
+    cluster.start_nodes(1)
+    assert cluster.wait_for_exit(1) != 0
+    assert "different histories" in cluster.get_log_path(1).read_text()
+    with open_gateway(cluster, thread_count=1) as server:
+        assert server.run_psql("SELECT id FROM item ORDER BY id") == "0\n2"
+        cluster.erase_disks(1)
+        cluster.start_nodes(1)
+        cluster.wait_until_live()
+        assert server.run_psql("SELECT id FROM item ORDER BY id") == "0\n2"

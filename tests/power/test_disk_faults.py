@@ -68,4 +68,7 @@ def test_a_bad_last_disk_of_the_only_group_stops_writes(with_power_control, inje
             time.sleep(1)
             assert cluster.get_status()["serving"]
             assert cluster.get_durable_epoch() == durable_epoch
+            cluster.wait_for_status(
+                lambda status: "disks of node 1 " in (status["blocked"] or {}).get("reason", ""),
+                "the reason for the refusal")
         cluster.wait_for_durable_epochs()

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/membership/diagnostics.h"
+
 namespace tessdb {
 namespace {
 
@@ -14,6 +16,27 @@ bool are_earlier_seals_obsolete(const View& view, Epoch durable) {
   };
   return !std::ranges::all_of(view.groups, std::ranges::empty, &GroupView::earlier_seals) &&
          std::ranges::none_of(view.groups, needs_earlier_seals);
+}
+
+void describe_disk_faults(const ControlDurability& durability, NodeStatus& status) {
+  if (durability.has_unhealthy_disk(status.process.node)) {
+    status.reason = "the disk is full, fails or lags";
+  }
+  // A stop ends by itself, and the view planner explains a silent group.
+  const EpochUpdate& epochs = durability.get_epochs();
+  if (epochs.write_refusal.is_ok() || epochs.may_need_recovery ||
+      durability.get_stop_phase() != StopPhase::kRunning) {
+    return;
+  }
+  status.is_blocked = true;
+  status.reason = fmt::format("writes are refused, because {}", epochs.write_refusal.get_message());
+  std::vector<NodeId> nodes = status.view->topology.list_members();
+  std::erase_if(nodes, [&](NodeId node) { return !durability.has_unhealthy_disk(node); });
+  if (!nodes.empty()) {
+    status.reason +=
+        fmt::format("; the disks of {} are full, fail or lag, and each group needs one that works",
+                    describe_processes(nodes));
+  }
 }
 
 }  // namespace
@@ -138,6 +161,9 @@ void LocalReplica::fill_status(NodeStatus& status, TimePoint now) const {
   }
   status.announced_epoch = durability_.get_epochs().announced;
   status.durable_epoch = durability_.get_epochs().durable;
+  if (status.is_serving) {
+    describe_disk_faults(durability_, status);
+  }
 }
 
 void LocalReplica::record_removal(NodeId node, TimePoint now) {

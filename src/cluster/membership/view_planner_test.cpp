@@ -311,8 +311,11 @@ TEST(ViewPlannerTest, ReplacesAnArbitratorWithABadDiskIfTheAbsentNodesWereDeclar
     EXPECT_EQ(facts.change_view(), expected);
   }
   // Without a log, only its voter state shows the stall.
+  facts.get_replication(0).has_bad_witness_disk = false;
   facts.get_report(0).cannot_sync_votes = true;
   EXPECT_EQ(facts.change_view(), "unchanged");
+  facts.get_report(0).cannot_sync_votes = false;
+  EXPECT_EQ(facts.change_view(), "1 w0 | 3 w0");
 }
 
 TEST(ViewPlannerTest, MutualSuspicionKeepsTheLeader) {

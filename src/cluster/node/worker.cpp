@@ -13,7 +13,8 @@ Worker::Worker(const ActorContext& context)
       replication_(context, transactions_, [this](NodeId node, Duration delay, TimePoint now) {
         monitor_.record_ack_delay(node, delay, now);
       }) {
-  transactions_.set_log_backlog_check([this] { return replication_.has_log_backlog(); });
+  transactions_.set_log_checks([this] { return replication_.has_log_backlog(); },
+                               [this] { return replication_.is_log_full(); });
 }
 
 void Worker::handle_message(const Message& message, TimePoint now) {

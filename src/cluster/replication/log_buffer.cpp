@@ -59,7 +59,9 @@ void LogBuffer::add_chunk(std::size_t record_size) {
   // Chunks grow with the log, so that a short log is small and is trimmed in small steps.
   const std::size_t capacity =
       std::clamp<std::size_t>(count_bytes_after(base_.lsn) / 8, kMinChunkBytes, kMaxChunkBytes);
+  const std::uint64_t large_offset = chunks_.empty() ? 0 : chunks_.back().large_end_offset;
   Chunk& chunk = chunks_.emplace_back(std::exchange(spare_chunk_, {}));
+  chunk.large_end_offset = large_offset + (record_size > kMaxChunkBytes ? record_size : 0);
   chunk.first_lsn = get_tail().lsn + 1;
   chunk.start_offset = end_offset_;
   if (chunk.bytes.use_count() != 1) {
@@ -164,6 +166,19 @@ std::uint64_t LogBuffer::count_bytes_after(Lsn lsn) const {
   }
   const Chunk& chunk = find_chunk(lsn + 1);
   return end_offset_ - chunk.start_offset - chunk.get_record_offset(lsn + 1);
+}
+
+std::uint64_t LogBuffer::Chunk::get_large_start_offset() const {
+  return large_end_offset - (record_ends.front() > kMaxChunkBytes ? record_ends.front() : 0);
+}
+
+std::uint64_t LogBuffer::count_large_bytes_after(Lsn lsn) const {
+  if (lsn == get_tail().lsn) {
+    return 0;
+  }
+  const Chunk& chunk = find_chunk(lsn + 1);
+  return chunks_.back().large_end_offset -
+         (lsn < chunk.first_lsn ? chunk.get_large_start_offset() : chunk.large_end_offset);
 }
 
 LogSummary LogBuffer::summarize(Lsn commit_lsn) const {

@@ -83,6 +83,8 @@ class LogBuffer {
   [[nodiscard]] LogPosition get_position(Lsn lsn) const;
   [[nodiscard]] std::uint64_t count_bytes_after(Lsn lsn) const;
   [[nodiscard]] LogSummary summarize(Lsn commit_lsn) const;
+  // Returns the size of the records after `lsn` that exceed 64 KiB each.
+  [[nodiscard]] std::uint64_t count_large_bytes_after(Lsn lsn) const;
   [[nodiscard]] bool contains(LogPosition position) const {
     return position.lsn >= base_.lsn && position.lsn <= get_tail().lsn &&
            get_position(position.lsn) == position;
@@ -96,9 +98,12 @@ class LogBuffer {
   struct Chunk {
     Lsn first_lsn = 0;
     std::uint64_t start_offset = 0;
+    // The size of all large records up to this chunk. Only its first record can be one.
+    std::uint64_t large_end_offset = 0;
     std::shared_ptr<Buffer> bytes;
     std::vector<std::uint32_t> record_ends;
 
+    [[nodiscard]] std::uint64_t get_large_start_offset() const;
     [[nodiscard]] Lsn get_last_lsn() const { return first_lsn + record_ends.size() - 1; }
     [[nodiscard]] std::size_t get_record_offset(Lsn lsn) const {
       return lsn == first_lsn ? 0 : record_ends[lsn - first_lsn - 1];

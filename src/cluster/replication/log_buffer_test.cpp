@@ -32,6 +32,23 @@ TEST(LogBufferTest, ReadsEveryRecordOnceAcrossChunks) {
   EXPECT_EQ(log.count_bytes_after(990), 10 * kRecordSize);
 }
 
+TEST(LogBufferTest, CountsLargeRecordsAfterATrimAndATruncation) {
+  const std::string large_payload(100 * kKiB, 'p');
+  const std::size_t large_size = kRecordHeaderSize + large_payload.size();
+  LogBuffer log;
+  for (Lsn lsn = 1; lsn <= 9; ++lsn) {
+    log.append(
+        {RecordType::kFirstStateRecord, {{1}, lsn}, lsn % 3 == 2 ? large_payload : kPayload});
+  }
+  for (Lsn lsn = 0; lsn <= 9; ++lsn) {
+    EXPECT_EQ(log.count_large_bytes_after(lsn), (10 - lsn) / 3 * large_size) << lsn;
+  }
+  log.trim(0, 4);
+  log.truncate_after(7);
+  EXPECT_EQ(log.count_large_bytes_after(4), large_size);
+  EXPECT_EQ(log.count_large_bytes_after(5), 0);
+}
+
 TEST(LogBufferTest, TruncationRestoresTheEarlierTerm) {
   LogBuffer log = make_log({{{1}, 400}, {{3}, 1000}});
   log.truncate_after(399);

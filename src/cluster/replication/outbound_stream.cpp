@@ -91,7 +91,8 @@ void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
       LogBatch{
           add_message(range.bytes.size(), now), sent_commit_lsn_, relayed_frames, {range.bytes}});
   if (!relayed_frames.empty()) {
-    relayed_frames_.clear();
+    constexpr std::size_t kMaxIdleRelayBytes = 256 * kKiB;
+    relayed_frames_.clear_and_shrink(kMaxIdleRelayBytes);
   }
 }
 

@@ -53,6 +53,9 @@ class PartitionReplica {
   [[nodiscard]] std::uint64_t count_non_durable_bytes() const {
     return log_.get_buffer().count_bytes_after(get_last_trimmable_lsn());
   }
+  [[nodiscard]] std::uint64_t count_large_non_durable_bytes() const {
+    return log_.get_buffer().count_large_bytes_after(get_last_trimmable_lsn());
+  }
   void add_to_report(WorkerReport& report) const;
   [[nodiscard]] bool is_restoring() const {
     return log_.get_content() == ReplicaLog::Content::kRestoring;

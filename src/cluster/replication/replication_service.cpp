@@ -149,7 +149,13 @@ std::uint64_t ReplicationService::count_non_durable_bytes() const {
 
 Status ReplicationService::check_log_memory() const {
   const std::uint64_t byte_count = count_non_durable_bytes();
-  if (byte_count <= get_log_memory_limit()) {
+  // One valid write can exceed a small limit by itself. Large writes stop at is_log_full instead.
+  std::uint64_t large_bytes = 0;
+  for (const auto& replica : replicas_) {
+    large_bytes += replica->count_large_non_durable_bytes();
+  }
+  if (byte_count - std::min<std::uint64_t>(large_bytes, kMaxNodePayloadSize) <=
+      get_log_memory_limit()) {
     return {};
   }
   log_memory_refusal_counter_.add();

@@ -40,6 +40,10 @@ class ReplicationService final : public Actor {
   // Returns the reason to refuse new writes, if too much of the worker's log is not durable. That
   // also bounds the backlog of each disk that counts.
   Status check_log_memory() const;
+  // Returns true if no large write may be logged. Unlike check_log_memory, it counts large records.
+  [[nodiscard]] bool is_log_full() const {
+    return count_non_durable_bytes() > get_log_memory_limit();
+  }
   // Returns true if large writes must wait, so that the log does not reach that limit.
   [[nodiscard]] bool has_log_backlog() const {
     return count_non_durable_bytes() > get_log_memory_limit() / 4;

@@ -42,7 +42,7 @@ class ByteQueue {
 
  private:
   static constexpr std::size_t kMinCompactionBytes = kKiB;
-  static constexpr std::size_t kMaxIdleCapacity = 4 * kMiB;
+  static constexpr std::size_t kMaxIdleCapacity = kMiB;
 
   Buffer buffer_;
   std::size_t head_ = 0;

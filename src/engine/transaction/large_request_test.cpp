@@ -32,6 +32,18 @@ struct LargeRequestTest : ::testing::Test, AccountCluster {
     ASSERT_EQ(find_code(send_request(build_request(program, {std::string(kDataSize, 'd')}))),
               ErrorCode::kOk);
   }
+  // The partition of `home` decides, and writes the files to an owner in that of ids[1].
+  Program make_dependent_insertion(std::int64_t home, int first_number, int file_count) {
+    const std::int64_t owner = allocate_key({1});
+    Program program;
+    auto source = program.read("account", {home}).set_as_home();
+    const Expression balance = source.get_column("balance");
+    for (int number = first_number; number < first_number + file_count; ++number) {
+      program.insert("file", {balance * 0 + owner, number})
+          .set("data", std::string(kDataSize, 'd'));
+    }
+    return program;
+  }
   static Program add_file_read(Program program, KeySelector key) {
     program.read("file", std::move(key)).returning_columns({"data"});
     return program;
@@ -98,6 +110,87 @@ TEST_F(LargeRequestTest, WriteCommitsOnceAfterItsDeciderExceededTheBudget) {
   EXPECT_EQ(count_returned_files(send_program(add_file_read(program, by_prefix({owner})))), 20);
   EXPECT_EQ(sum_counter("handoffs_total"), 1);
   EXPECT_THAT(read_balances(), ::testing::ElementsAre(99, 100, 101, 100));
+}
+
+TEST_F(LargeRequestTest, DependentWritesOfLargeRequestsRunOneAtATime) {
+  hold_messages<Vote>();
+  std::vector<RequestId> requests;
+  for (const int first_number : {0, 100}) {
+    requests.push_back(send_program(make_dependent_insertion(ids[0], first_number, 20)));
+  }
+  EXPECT_EQ(held_frames.size(), 1);
+  release_held_frames();
+  run_for(100ms);
+  for (const RequestId request : requests) {
+    EXPECT_EQ(find_code(request), ErrorCode::kOk);
+  }
+}
+
+TEST_F(LargeRequestTest, ParticipantReservesTheWritesOfADecision) {
+  std::size_t reserved_bytes = 0;
+  should_hold = [&](const SentFrame& frame) {
+    if (frame.type == StepRequest::kType) {
+      reserved_bytes += decode<StepRequest>(frame.payload)->reserved_log_bytes.value_or(0);
+    }
+    return false;
+  };
+  EXPECT_EQ(find_code(send_program(make_dependent_insertion(ids[0], 0, 20))), ErrorCode::kOk);
+  should_hold = nullptr;
+  EXPECT_EQ(reserved_bytes / kDataSize, 20);
+
+  PrepareBudget budget;
+  const PrepareBudget::Entry entry{.reserved_log_bytes = kMaxWriteSetSize / 2};
+  for (const bool expected : {true, true, false}) {
+    EXPECT_EQ(budget.has_capacity(entry), expected);
+    budget.add_entry(entry);
+  }
+}
+
+TEST(PrepareBudgetTest, BroadcastLimitGrowsWithThePartitionsThatAWorkerHasTakenOver) {
+  PrepareBudget budget;
+  const PrepareBudget::Entry entry{.broadcast_row_count = kMaxExaminedRowCount / 2};
+  for (std::size_t count = 1; count <= 4; ++count) {
+    EXPECT_TRUE(budget.check_attempt(entry, 2).is_ok());
+    EXPECT_EQ(budget.check_attempt(entry, 4).is_ok(), count <= 2);
+    budget.add_entry(entry);
+  }
+}
+
+TEST_F(LargeRequestTest, FullLogDelaysOnlyLargeWrites) {
+  bool is_log_full = true;
+  get_primary({1}).service.set_log_checks([] { return false; }, [&] { return is_log_full; });
+  Program local_insertion;
+  local_insertion.insert("file", {ids[1], 100}).set("data", std::string(kDataSize, 'd'));
+  const std::array requests = {send_program(local_insertion),
+                               send_program(make_dependent_insertion(ids[0], 0, 20))};
+  run_for(100ms);
+  EXPECT_EQ(find_code(send_program(make_transfer(ids[0], ids[1], 1))), ErrorCode::kOk);
+  for (const RequestId request : requests) {
+    EXPECT_EQ(find_code(request), std::nullopt);
+  }
+  is_log_full = false;
+  run_for(500ms);
+  for (const RequestId request : requests) {
+    EXPECT_EQ(find_code(request), ErrorCode::kOk);
+  }
+}
+
+TEST_F(LargeRequestTest, WriteThatExceedsALimitTakesNoLock) {
+  insert_files(ids[1], 50);
+  insert_files(ids[2], 50);
+  Program program = make_dependent_insertion(ids[0], 100, 20);
+  program.update("file", by_index("by_number")).set("data", column("data")).limit_rows(100);
+  std::size_t prepare_count = 0;
+  should_hold = [&](const SentFrame& frame) {
+    prepare_count += frame.type == StepRequest::kType &&
+                     decode<StepRequest>(frame.payload)->kind == StepKind::kPrepare;
+    return false;
+  };
+  const RequestId request = send_program(program);
+  run_for(100ms);
+  should_hold = nullptr;
+  EXPECT_EQ(find_code(request), ErrorCode::kLimitExceeded);
+  EXPECT_EQ(prepare_count, 0);
 }
 
 TEST_F(LargeRequestTest, ReadTakesLocksAfterOneFailedValidation) {

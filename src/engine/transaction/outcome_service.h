@@ -54,6 +54,10 @@ class OutcomeService {
                                const ReplyContent& result, RowVersion read_version);
 
   void handle_outcome_request(const Requester& requester, const OutcomeRequest& request);
+  void release_scratch_memory() {
+    reply_body_.clear_and_shrink(kMaxIdleScratchBytes);
+    remote_effects_.clear_and_shrink(kMaxIdleScratchBytes);
+  }
 
  private:
   // Returns true if no other partition is deciding the ID. Otherwise refuses `requesters`.

@@ -185,6 +185,16 @@ void PartitionServer::answer_status_request(const CommitStatusRequest& request) 
   }
 }
 
+void PartitionServer::handle_epoch_update() {
+  epoch_logger_.advance_to_announced_epoch();
+  // Each partition would otherwise keep several copies of its largest request.
+  primary_.record_buffer.clear_and_shrink(kMaxIdleScratchBytes);
+  batch_.release_scratch_memory();
+  decisions_.release_scratch_memory();
+  outcomes_.release_scratch_memory();
+  participant_.release_scratch_memory();
+}
+
 void PartitionServer::handle_link_failure(Endpoint peer) {
   if (peer.is_client()) {
     scans_.handle_client_failure(peer);

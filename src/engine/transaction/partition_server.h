@@ -44,7 +44,7 @@ class PartitionServer {
   void resume_woken_waiters();
 
   void handle_view_change();
-  void handle_epoch_update() { epoch_logger_.advance_to_announced_epoch(); }
+  void handle_epoch_update();
   void handle_link_failure(Endpoint peer);
   // See AdmissionControl::resume_waiters.
   void handle_admission(std::uint64_t transaction_number, bool is_admitted) {

@@ -3,6 +3,7 @@
 #include "engine/partition/partition_state.h"
 #include "engine/transaction/participant/lock_waiters.h"
 #include "engine/transaction/reply_queue.h"
+#include "engine/transaction/worker_memory.h"
 
 namespace tessdb {
 
@@ -41,6 +42,11 @@ struct PrimaryPartition {
   [[nodiscard]] bool can_start_large_request(bool is_write) const {
     return replies.get_queued_bytes() <= environment.settings.pending_reply_bytes / 2 &&
            !(is_write && (log.has_backlog() || environment.has_log_backlog()));
+  }
+
+  // Small writes are not refused for the large records in the log, so those need their own check.
+  [[nodiscard]] bool can_log_write(std::size_t byte_count) const {
+    return byte_count <= kMaxSmallMessageSize || !environment.is_log_full();
   }
 
   WorkerEnvironment& environment;

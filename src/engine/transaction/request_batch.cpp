@@ -65,11 +65,15 @@ void RequestBatch::bind_request(BoundRequest& bound, RowPrefetcher& prefetcher) 
 void RequestBatch::execute_request(const BoundRequest& bound) {
   const QueuedRequest& queued = *bound.queued;
   RequestClass request_class = choose_first_class(primary_.environment.evaluator.get_total_work());
-  const bool must_wait = queued.payload.size() > kMaxSmallMessageSize &&
-                         !primary_.can_start_large_request(queued.request.identity.has_value());
-  if (must_wait) [[unlikely]] {
-    request_class = RequestClass::kMedium;
+  if (queued.payload.size() > kMaxSmallMessageSize) [[unlikely]] {
+    const bool is_write = queued.request.identity.has_value();
+    if (is_write && queued.payload.size() > kMediumBudgetBytes) {
+      request_class = RequestClass::kLarge;
+    } else if (!primary_.can_start_large_request(is_write)) {
+      request_class = RequestClass::kMedium;
+    }
   }
+  const bool must_wait = request_class >= RequestClass::kMedium;
   if (check_backlog(queued) && !(bound.is_local && !must_wait &&
                                  execute_local_request(queued, bound.program, request_class))) {
     const BoundProgram* binding =
@@ -133,7 +137,8 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
   if (is_blocked || output.has_stale_hint || !output.missing_accesses.empty()) [[unlikely]] {
     return false;
   }
-  if (output.exceeds_budget) [[unlikely]] {
+  if (output.exceeds_budget || (identity && !primary_.can_log_write(output.used_work.byte_count)))
+      [[unlikely]] {
     request_class = RequestClass::kMedium;
     return false;
   }

@@ -28,6 +28,7 @@ class RequestBatch {
   void add_request(const QueuedRequest& queued);
   // Leaves the batch empty.
   void refuse_all(RefusalReason reason, const Status& status);
+  void release_scratch_memory() { read_set_.clear_and_shrink(kMaxIdleScratchBytes); }
 
  private:
   friend class RequestWindow;

@@ -16,16 +16,20 @@ enum class RequestClass : std::uint8_t {
   kLarge,  // Only the limits of tessdb/limits.h apply.
 };
 
+inline constexpr std::uint32_t kMediumBudgetBytes = 3 * kMiB;
+
 // A worker reads only so much input at a time, so work in proportion to `request_size` is free.
+// Memory is not: it stays in use while further requests are read.
 inline WorkAmount compute_budget(RequestClass request_class, std::uint32_t request_size) {
   static constexpr std::array<WorkAmount, 4> kBudgets = {{{4 << 10, 64, 8 * kKiB},
                                                           {128 << 10, 4 << 10, 512 * kKiB},
-                                                          {2 << 20, 32 << 10, 3 * kMiB},
+                                                          {2 << 20, 32 << 10, kMediumBudgetBytes},
                                                           kMaxBudget}};
   const WorkAmount& budget = kBudgets[static_cast<std::size_t>(request_class)];
   return {std::min(budget.step_count + 4 * request_size, kMaxBudget.step_count),
           std::min(budget.row_count + request_size / 32, kMaxBudget.row_count),
-          std::min(budget.byte_count + 4 * request_size, kMaxBudget.byte_count)};
+          std::min(budget.byte_count + std::min(4 * request_size, kMediumBudgetBytes),
+                   kMaxBudget.byte_count)};
 }
 
 // Returns twice an equal share, because the partitions of a request rarely have equal work.

@@ -59,6 +59,8 @@ struct StepRequest {
   ByteView parameters;
   WorkAmount budget = kMaxBudget;  // This partition's share.
   ByteView program_part{};         // An encoded ProgramPart, unless `program` has all operations.
+  // For kPrepare: the expected size of the writes that the decision will carry to `partition`.
+  std::optional<std::uint32_t> reserved_log_bytes{};
 };
 
 enum class VoteKind : std::uint8_t {

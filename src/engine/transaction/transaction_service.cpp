@@ -99,7 +99,9 @@ ReplicatedState& TransactionService::get_state(PartitionId partition) {
   return find_replica(partition)->state;
 }
 
-void TransactionService::set_log_backlog_check(std::function<bool()> has_log_backlog) {
+void TransactionService::set_log_checks(std::function<bool()> has_log_backlog,
+                                        std::function<bool()> is_log_full) {
+  environment_->is_log_full = std::move(is_log_full);
   environment_->has_log_backlog = std::move(has_log_backlog);
 }
 

@@ -36,8 +36,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   // Creates the state on first use. It lives as long as the service; a partition that leaves the
   // node leaves it empty.
   ReplicatedState& get_state(PartitionId partition);
-  // Large writes wait while `has_log_backlog` returns true.
-  void set_log_backlog_check(std::function<bool()> has_log_backlog);
+  // Large writes wait while `has_log_backlog` returns true, and retry while `is_log_full` does.
+  void set_log_checks(std::function<bool()> has_log_backlog, std::function<bool()> is_log_full);
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,

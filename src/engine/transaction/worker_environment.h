@@ -104,6 +104,7 @@ struct WorkerEnvironment {
   std::size_t large_request_bytes = 0;
   // Returns true if much of the worker's log is not durable.
   std::function<bool()> has_log_backlog = [] { return false; };
+  std::function<bool()> is_log_full = [] { return false; };  // It has reached its limit.
   PrepareBudget prepare_budget;
   // Until then, requests that a catalog change has refused may return before the next one.
   TimePoint next_catalog_change_time;

@@ -12,6 +12,9 @@ namespace tessdb {
 // The temporary memory of the one large request that a worker runs at a time.
 inline constexpr std::uint64_t kLargeRequestBytes = 128 * kMiB;
 
+// A partition's scratch buffer keeps this capacity between requests.
+inline constexpr std::size_t kMaxIdleScratchBytes = 256 * kKiB;
+
 // Returns the limit of the unacknowledged results in all partitions of a worker, whose share of the
 // node's memory limit is `data_bytes`. The largest result fits into three quarters of it.
 constexpr std::uint64_t compute_retained_result_limit(std::uint64_t data_bytes) {

@@ -44,6 +44,7 @@ class DecisionService {
   }
   // Forgets acknowledged decisions. Returns the time of the next call.
   TimePoint poll();
+  void release_scratch_memory() { selected_effects_.clear_and_shrink(kMaxIdleScratchBytes); }
 
  private:
   struct Delivery {

@@ -56,7 +56,7 @@ bool DependentRead::takes_locks() const {
          (get_request_class() <= RequestClass::kSmall ? kMaxFailedValidationCount : 1);
 }
 
-void DependentRead::extend_step(StepRequest& step) const {
+void DependentRead::extend_step(StepRequest& step) {
   if (sends_committed_versions_) {
     step.committed_version = CommittedVersions::get_version(*start_versions_, step.partition);
   }

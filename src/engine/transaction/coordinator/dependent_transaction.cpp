@@ -210,6 +210,13 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
   return parts;
 }
 
+void DependentTransaction::restart_rounds() {
+  Attempt::Totals& totals = get_attempt().get_totals();
+  totals.results.clear();
+  totals.used_work = {};
+  round_count_ = 0;
+}
+
 void DependentTransaction::store_outcome() {
   Attempt::Totals& totals = get_attempt().get_totals();
   if (totals.failure.is_set()) {

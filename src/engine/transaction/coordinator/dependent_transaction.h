@@ -24,6 +24,9 @@ class DependentTransaction : public RunningTransaction {
   bool execute_program(PartitionId local_partition);
   // Returns true if the last execution must be repeated with more rows.
   [[nodiscard]] bool lacks_rows() const;
+  [[nodiscard]] std::uint32_t get_round_count() const { return round_count_; }
+  // Drops the fetched rows, and gives the attempt all of its budget and rounds again.
+  void restart_rounds();
   // Sends one round of steps. Returns their partitions' parts, valid until the next execution.
   // Returns std::nullopt if the attempt has ended to wait for admission.
   std::optional<std::span<const AccessBatch::Part>> fetch_rows(std::span<const RowAccess> accesses,
@@ -35,7 +38,7 @@ class DependentTransaction : public RunningTransaction {
   // Returns true if the transaction logs its outcome.
   [[nodiscard]] virtual bool is_write() const = 0;
   // Adds to a step of fetch_rows before it is sent.
-  virtual void extend_step(StepRequest& /*step*/) const {}
+  virtual void extend_step(StepRequest& /*step*/) {}
   // Returns true if it has ended the attempt.
   virtual bool handle_stale_hint();
 

@@ -76,6 +76,7 @@ void DependentWrite::refuse(RefusalReason reason, const Status& status) {
 
 bool DependentWrite::begin_attempt() {
   is_decider_ = false;
+  unreserved_log_bytes_.clear();
   return DependentTransaction::begin_attempt();
 }
 
@@ -110,6 +111,9 @@ bool DependentWrite::choose_decider() {
                       *named_decider, environment_.topology.get_partition_count()));
     return false;
   }
+  if (get_request_class() == RequestClass::kLarge) [[unlikely]] {
+    return continue_unlocked_run();
+  }
   if (!named_decider && !output.home_partition && lacks_rows()) {
     return fetch_rows(output.missing_accesses, StepKind::kRead).has_value();
   }
@@ -122,6 +126,34 @@ bool DependentWrite::choose_decider() {
   // The unlocked rows leave the budget. The accesses can point into them until the next vote.
   get_attempt().get_totals().results.clear();
   return fetch_rows(output.accesses, StepKind::kPrepare).has_value();
+}
+
+bool DependentWrite::continue_unlocked_run() {
+  // Other writes can change the unlocked rows in every round.
+  constexpr std::uint32_t kMaxUnlockedRunRoundCount = 8;
+  // One round for more rows could truncate ranges differently, and so exceed the limit on them.
+  constexpr std::size_t kMaxRefetchedSize = kMaxResultsSize / 4;
+  const ExecutionOutput& output = environment_.evaluator.get_output();
+  if (lacks_rows() && get_round_count() < kMaxUnlockedRunRoundCount) {
+    return fetch_rows(output.missing_accesses, StepKind::kRead).has_value();
+  }
+  visit_encoded<RemoteWrite>(output.remote_writes.get_view(), [&](const RemoteWrite& write) {
+    if (write.partition) {
+      unreserved_log_bytes_[*write.partition] += write.write_set.size();
+    }
+  });
+  is_decider_ = true;
+  const bool fits_one_round = get_attempt().get_totals().results.size() <= kMaxRefetchedSize;
+  restart_rounds();
+  return !fits_one_round || fetch_rows(output.accesses, StepKind::kPrepare).has_value();
+}
+
+void DependentWrite::extend_step(StepRequest& step) {
+  if (!unreserved_log_bytes_.empty()) [[unlikely]] {
+    if (const auto entry = unreserved_log_bytes_.extract(step.partition)) {
+      step.reserved_log_bytes = entry.mapped();
+    }
+  }
 }
 
 bool DependentWrite::hand_off(PartitionId decider) {

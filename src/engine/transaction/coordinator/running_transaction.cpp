@@ -376,11 +376,24 @@ void RunningTransaction::advance_to_result_epoch() {
   }
 }
 
-void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {
-  if (!decisions_.has_capacity(remote_writes.size())) [[unlikely]] {
-    return retry_attempt();
+// The attempt cannot wait with its prepares, which keep the log from becoming durable.
+bool RunningTransaction::admit_decision(std::size_t local_bytes, std::size_t remote_bytes) {
+  const bool can_log = primary_.can_log_write(local_bytes + remote_bytes);
+  if (can_log && decisions_.has_capacity(remote_bytes)) [[likely]] {
+    return true;
   }
+  if (can_log || request_class_ >= RequestClass::kMedium || !raise_budget()) {
+    retry_attempt();
+  }
+  return false;
+}
+
+void RunningTransaction::finish_write(const Effects& home_effects, ByteView remote_writes) {
   const Attempt::Totals& totals = get_attempt().get_totals();
+  if (!admit_decision(home_effects.write_set.size() + totals.results.size(), remote_writes.size()))
+      [[unlikely]] {
+    return;
+  }
   const PrepareLocations committed_prepares(totals.failure.is_set() ? ByteView()
                                                                     : totals.prepares.get_view());
   advance_to_result_epoch();
@@ -394,8 +407,9 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
 
 void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView remote_writes) {
   const Attempt::Totals& totals = get_attempt().get_totals();
-  if (!decisions_.has_capacity(remote_writes.size() + totals.results.size())) [[unlikely]] {
-    return retry_attempt();
+  if (!admit_decision(write_set.size(), remote_writes.size() + totals.results.size()))
+      [[unlikely]] {
+    return;
   }
   primary_.advance_epoch(totals.epoch);
   outcomes_.finish_delegated_write(

@@ -183,6 +183,8 @@ class RunningTransaction {
   void destroy_attempt();
   bool wait_unless_admitted(PartitionId partition);
   void wait_in_large_request_queue(bool is_retry);
+  // Returns false if the attempt has ended, because a decision of that size cannot be logged now.
+  bool admit_decision(std::size_t local_bytes, std::size_t remote_bytes);
   void refuse_large_request();
   // Runs stages until the attempt waits or ends.
   void advance_attempt();

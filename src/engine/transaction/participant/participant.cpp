@@ -35,6 +35,15 @@ void add_broadcast_footprint(WorkEvaluator& evaluator, PartitionId partition, bo
   merge_locks(record.locks);
 }
 
+// Returns the worker's share of its partitions in a whole group, which is at least 1.
+std::size_t count_preferred_primaries(const WorkerEnvironment& environment) {
+  const Topology& topology = environment.topology;
+  const std::size_t member_count =
+      topology.list_members(topology.get_group(environment.context.self.node)).size();
+  return std::max<std::size_t>(
+      environment.stored_partition_count / std::max<std::size_t>(member_count, 1), 1);
+}
+
 }  // namespace
 
 LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
@@ -279,11 +288,22 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   const std::size_t byte_count =
       primary_.environment.evaluator.get_output().write_set.size() + step.catalog_change.size();
   std::optional<PrepareBudget::Entry> large_prepare;
-  if (byte_count > kMaxSmallMessageSize && step.kind == StepKind::kPrepare &&
-      !vote.failure.is_set()) [[unlikely]] {
-    large_prepare = {primary_.id, step.id.attempt, step.age, byte_count};
-    vote.failure.status = budget.check_attempt(*large_prepare);
-    if (!vote.failure.is_set() && !budget.has_capacity(*large_prepare)) {
+  if ((byte_count > kMaxSmallMessageSize || step.reserved_log_bytes || is_broadcast) &&
+      step.kind == StepKind::kPrepare && !vote.failure.is_set()) [[unlikely]] {
+    large_prepare = {.partition = primary_.id,
+                     .attempt = step.id.attempt,
+                     .age = step.age,
+                     .byte_count = byte_count > kMaxSmallMessageSize ? byte_count : 0,
+                     .reserved_log_bytes = step.reserved_log_bytes.value_or(0)};
+    if (is_broadcast) {
+      large_prepare->broadcast_row_count =
+          primary_.environment.evaluator.get_output().written_key_hashes.size();
+    }
+    vote.failure.status =
+        budget.check_attempt(*large_prepare, count_preferred_primaries(primary_.environment));
+    if (!vote.failure.is_set() &&
+        !(budget.has_capacity(*large_prepare) &&
+          primary_.can_log_write(byte_count + large_prepare->reserved_log_bytes))) {
       return decline_step(primary_.environment, step);
     }
   }

@@ -24,6 +24,14 @@ class Participant {
   // `resolve` must pass each resolution on to handle_resolution. Returns false if it had to ask a
   // holder for a decision; the request or its answer may be lost.
   bool resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve);
+  void release_scratch_memory() {
+    encoded_index_changes_.clear_and_shrink(kMaxIdleScratchBytes);
+    read_set_.clear_and_shrink(kMaxIdleScratchBytes);
+    remote_writes_.clear_and_shrink(kMaxIdleScratchBytes);
+    if (index_changes_.capacity() * sizeof(IndexChange) > kMaxIdleScratchBytes) {
+      index_changes_ = std::vector<IndexChange>();
+    }
+  }
 
  private:
   // Returns false if this partition cannot run `step` now, or cannot decode it.

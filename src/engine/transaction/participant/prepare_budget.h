@@ -16,7 +16,9 @@ class PrepareBudget {
     AttemptId attempt;
     TransactionAge age;
     std::size_t byte_count = 0;
-    std::size_t broadcast_row_count = 0;  // The written rows, if it has broadcast operations.
+    std::optional<std::size_t>
+        broadcast_row_count{};           // The written rows, if it has broadcast operations.
+    std::size_t reserved_log_bytes = 0;  // As in StepRequest.
   };
 
   void set_limit(std::size_t limit_bytes) { limit_bytes_ = limit_bytes; }
@@ -26,9 +28,12 @@ class PrepareBudget {
   [[nodiscard]] Status check_size(std::size_t byte_count) const;
   // Likewise for `entry` together with the other entries of its attempt, if there are any. It also
   // bounds the broadcast rows, because the worker applies those of all partitions at once.
-  [[nodiscard]] Status check_attempt(const Entry& entry) const;
+  // That limit is for `preferred_primary_count` partitions, and grows for a worker that has taken
+  // over further ones.
+  [[nodiscard]] Status check_attempt(const Entry& entry, std::size_t preferred_primary_count) const;
   // Returns false while other attempts use the budget. Younger ones count half, so that they rarely
-  // delay an older one, and the total stays within twice the limit.
+  // delay an older one, and the total stays within twice the limit. Reserved bytes have a limit of
+  // their own, which admits the largest dependent write.
   [[nodiscard]] bool has_capacity(const Entry& entry) const;
 
   void add_entry(const Entry& entry) { entries_.push_back(entry); }

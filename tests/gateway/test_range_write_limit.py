@@ -1,0 +1,27 @@
+"""The limit on the rows that a range write changes in one worker."""
+
+import psycopg
+import pytest
+
+from harness.programs import IS_SANITIZED
+from harness.sql_servers import open_gateway
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitized worker exceeds the default timeouts")
+def test_limit_does_not_depend_on_the_live_replicas(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.wait_until_healthy()
+    with (open_gateway(cluster) as server,
+          psycopg.connect(server.get_connection_string(), autocommit=True) as connection):
+        connection.execute("SET statement_timeout = 60000")
+        connection.execute("CREATE TABLE item (id int PRIMARY KEY, amount int)")
+        cluster.run_command("import", "item", "-",
+                            input="id,amount\n" + "".join(f"{key},0\n" for key in range(300_000)))
+        for has_peer in (True, False):
+            with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="one worker"):
+                connection.execute("UPDATE item SET amount = amount + 1")
+            assert connection.execute(
+                "UPDATE item SET amount = amount + 1 WHERE id % 4 <> 0").rowcount == 225_000
+            if has_peer:
+                cluster.kill_nodes(2)
+        assert connection.execute("SELECT sum(amount) FROM item").fetchone() == (450_000,)
