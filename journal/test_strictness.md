@@ -5,8 +5,8 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | State | IDs |
 |---|---|
 | Strict, as judged by a model that did not write them | TEST3, 6 to 8, 11 to 13, 16, 20, 22 to 26, 31, 33 and 34; TEST28 with RES16, and TEST29 with DOC7 |
-| Strict, without such a review | TEST5, 14, 17 to 19, 21 and 30 |
-| Not done | TEST9, TEST10 |
+| Strict, without such a review | TEST5, 10, 14, 17 to 19, 21 and 30 |
+| Not done | TEST9 |
 
 | Partly strict | Gap |
 |---|---|

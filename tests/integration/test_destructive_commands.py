@@ -128,6 +128,32 @@ def test_declaration_loses_only_what_the_running_command_has_confirmed(outdated_
     assert cluster.run_json_command("scan", "t", "--count")["row_count"] == 100
 
 
+def test_declaration_asks_again_if_an_outdated_node_reports_its_disk_later(start_cluster):
+    cluster = start_cluster(settings={"membership.recovery_delay": "60s"})
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(1, 3)
+    import_rows(cluster, 100)
+    cluster.wait_for_durable_epochs()
+    cluster.run_command("cluster", "stop")
+    for node_id in (ARBITRATOR, 2, 4):
+        cluster.wait_for_exit(node_id)
+    cluster.start_nodes(ARBITRATOR, 2, 4)
+    wait_until(lambda: "for a cluster recovery" in cluster.get_log_path(2).read_text(), "the fence")
+    cluster.kill_nodes(4)
+    cluster.wait_for_status(lambda status: "no quorum" in str(status["blocked"]), "the wait")
+    cluster.start_nodes(3)
+    cluster.wait_for_status(lambda status: (status["blocked"] or {}).get("command"), "the advice")
+    result = cluster.run_command("cluster", "declare-stopped", "--node", "1,4", "--timeout", 10,
+                                 input="yes\nno\n", check=False)
+    assert "does not end the wait" not in result.stdout
+    assert "cancelled" in result.stderr
+    assert "loses the durable commits" in result.stdout.split("Type yes")[1]
+
+    cluster.start_nodes(1, 4)
+    cluster.wait_until_live()
+    assert cluster.run_json_command("scan", "t", "--count")["row_count"] == 100
+
+
 def test_declaration_names_the_epoch_that_it_recovers(outdated_cluster):
     cluster = outdated_cluster
     cluster.start_nodes(ARBITRATOR, 1, 2, 3)

@@ -43,7 +43,7 @@ std::vector<Member> choose_absent_voters(const ViewDraft& draft) {
   std::vector<Member> voters;
   for (const NodeId node : draft.get_facts().get_view().topology.list_members()) {
     const GroupView& group = next.get_group(node);
-    if (!next.topology.is_member(node) || !group.has_ack_set() ||
+    if (!next.topology.is_member(node) || group.is_vacant() ||
         find_member(group.live, node) != nullptr ||
         find_member(next.drained_processes, node) != nullptr) {
       continue;
@@ -52,7 +52,9 @@ std::vector<Member> choose_absent_voters(const ViewDraft& draft) {
       voters.push_back(*voter);
     }
   }
-  return voters;
+  // The votes of sealed groups only protect the takeover by an absent replica of an online group.
+  const auto is_sealed = [&](Member voter) { return next.get_group(voter.node).is_sealed(); };
+  return std::ranges::all_of(voters, is_sealed) ? std::vector<Member>() : voters;
 }
 
 }  // namespace tessdb

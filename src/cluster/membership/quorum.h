@@ -5,7 +5,8 @@
 //
 // While the arbitrator is a witness, the voters of a group are its live nodes and its absent
 // voters. A quorum then has the arbitrator and a voter of at least half of the groups, or all
-// voters of more than half of the groups.
+// voters of more than half of the groups. The latter must also hold if the sealed groups that have
+// voters are counted, so that one restarted rack and the arbitrator remain a recovery quorum.
 
 #include <algorithm>
 #include <boost/container/vector.hpp>
@@ -37,12 +38,17 @@ auto get_quorum_value(const View& view, Function get_value) {
   const bool counts_groups = is_arbitrator_witness(view);
   // For each group, the value that one voter reaches and the value that all voters reach.
   boost::container::vector<std::decay_t<decltype(arbitrator_value)>> highest, lowest;
+  decltype(lowest) lowest_with_sealed;
   for (const GroupView& group : view.groups) {
-    if (is_quorum_group(group)) {
-      const auto [min_voter, max_voter] = std::ranges::minmax(
-          counts_groups ? list_group_voters(view, group) : group.get_ack_set(), {}, get_value);
-      lowest.push_back(get_value(min_voter));
-      highest.push_back(get_value(max_voter));
+    const std::vector<Member> voters =
+        counts_groups ? list_group_voters(view, group) : group.get_ack_set();
+    if (is_quorum_group(group) || (group.is_sealed() && !voters.empty())) {
+      const auto [min_voter, max_voter] = std::ranges::minmax(voters, {}, get_value);
+      lowest_with_sealed.push_back(get_value(min_voter));
+      if (is_quorum_group(group)) {
+        lowest.push_back(get_value(min_voter));
+        highest.push_back(get_value(max_voter));
+      }
     }
   }
   const auto get_value_of_groups = [](auto& values, std::size_t group_count) {
@@ -52,7 +58,9 @@ auto get_quorum_value(const View& view, Function get_value) {
   const std::size_t count = highest.size();
   return counts_groups
              ? std::max(std::min(arbitrator_value, get_value_of_groups(highest, (count + 1) / 2)),
-                        get_value_of_groups(lowest, count / 2 + 1))
+                        std::min(get_value_of_groups(lowest, count / 2 + 1),
+                                 get_value_of_groups(lowest_with_sealed,
+                                                     lowest_with_sealed.size() / 2 + 1)))
              : std::min(get_value_of_groups(highest, count),
                         std::max(arbitrator_value, get_value_of_groups(lowest, 1)));
 }

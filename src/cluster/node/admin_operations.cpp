@@ -483,7 +483,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     const RecoveryForecast recovery = forecast_recovery(facts, declared_);
     DeclarationForecast current{declared_, describe_declaration(facts.get_view(), declared_),
                                 recovery.restart_epoch, facts.get_processes()};
-    if (!recovery.restart_epoch && may_lose_durable_commits(facts.get_view(), declared_)) {
+    // Only a client without a dry run cannot be asked again once the epoch is known.
+    if (!recovery.restart_epoch && !command_.is_dry_run &&
+        may_lose_durable_commits(facts.get_view(), declared_)) {
       current.min_restart_epoch = Epoch{};
     }
     if (!forecast_) {

@@ -11,6 +11,7 @@ RecoveryForecast forecast_recovery(const ClusterFacts& facts, const std::vector<
   std::map<NodeId, NodeReport> reports;
   std::vector<NodeFacts> nodes;
   DiskSummaries disks;
+  bool are_disks_known = true;
   for (NodeId node; node.value < view.topology.nodes.size(); ++node.value) {
     NodeFacts& node_facts = nodes.emplace_back(facts.get_node(node));
     if (node_facts.report == nullptr) {
@@ -21,6 +22,8 @@ RecoveryForecast forecast_recovery(const ClusterFacts& facts, const std::vector<
     node_facts.report = &report;
     if (node != kArbitratorId && report.view == view.number && report.fenced_disk) {
       disks[node] = *report.fenced_disk;
+    } else if (node != kArbitratorId && view.topology.is_member(node)) {
+      are_disks_known = false;
     }
   }
   std::vector<Member>& published = reports[facts.get_proposer()].declared_stopped;
@@ -35,7 +38,7 @@ RecoveryForecast forecast_recovery(const ClusterFacts& facts, const std::vector<
   const std::variant<Proposal, Blocker> plan = plan_recovery(declared_facts, *lost_group);
   if (const Proposal* proposal = std::get_if<Proposal>(&plan)) {
     forecast.restart_epoch = get_last_restart_epoch(proposal->view);
-  } else {
+  } else if (are_disks_known) {
     forecast.wait_reason = std::get<Blocker>(plan).reason;
   }
   return forecast;

@@ -9,7 +9,7 @@ struct RecoveryForecast {
   // Absent if no group is lost, or if the recovery would wait.
   std::optional<Epoch> restart_epoch;
   Epoch durable_epoch;      // The last one that the disk of a fenced data node knows.
-  std::string wait_reason;  // Empty until the nodes are fenced, because their disks are unknown.
+  std::string wait_reason;  // Empty until every running node has reported its disk.
 };
 
 // Plans a recovery as if the proposer of `facts` had declared `declared` stopped.

@@ -146,6 +146,11 @@ NodeId FaultInjector::wait_for_target(Duration mean_interval) {
 }
 
 void FaultInjector::observe_frame(const FrameEvent& event) {
+  if (damaged_node_) {
+    unusable_log_check_.reset();
+  } else if (unusable_log_check_) {
+    unusable_log_check_->observe_frame(event);
+  }
   if (const auto vote = event.decode_as<ViewVote>();
       vote && vote->kind == ViewVoteKind::kAccepted && event.sender.node == kArbitratorId) {
     granted_node_ = event.receiver.node;

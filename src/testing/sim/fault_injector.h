@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "testing/sim/cluster.h"
+#include "testing/sim/unusable_log_check.h"
 
 namespace tessdb::sim {
 
@@ -165,6 +166,8 @@ class FaultInjector {
   Network& network_;
   ClusterMonitor& monitor_;
   Random random_;
+  // Absent once a disk has been damaged.
+  std::optional<UnusableLogCheck> unusable_log_check_{std::in_place, simulation_, monitor_};
   std::vector<const FaultType*> weighted_types_;
   bool has_ended_ = false;
   MetricTotals counters_;

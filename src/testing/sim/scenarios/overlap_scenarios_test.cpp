@@ -57,6 +57,7 @@ TEST_P(OverlapOfTwoScenarioTest, RecoveryAdoptsAProvisionalViewFromAVoterWithASt
     get_simulation().pause_thread({node, kVoterStoreLane}, 3s);
   }
   pause_nodes({kB});
+  run_for(500ms);  // A group that stops before the first backfill needs a recovery.
   Call write = commit_write();
   Nodes others = cluster_->list_processes();
   std::erase(others, survivor);
@@ -88,6 +89,25 @@ TEST_P(OverlapScenarioTest, SideWithoutAWholeGroupDoesNotCommitBetweenCommitsOfT
   EXPECT_EQ(first_write.completion, Completion::kSucceeded);
   EXPECT_NE(minority_write.completion, Completion::kSucceeded);
   EXPECT_EQ(wait_for_completion(start_write(1)), Completion::kSucceeded);
+}
+
+TEST_P(OverlapScenarioTest, EitherRackServesAfterTheLastNodesOfAllGroupsStopInTurn) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  for (const Nodes& returning_nodes : {first_side_, second_side_}) {
+    crash_nodes(second_side_);
+    run_for(1s);
+    Call write = commit_write();
+    for (const NodeId node : first_side_) {
+      crash_nodes({node});
+      run_for(500ms);
+    }
+    start_nodes(returning_nodes);
+    run_for(3s);
+    EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+    cluster_->end_faults();
+    expect_write_without_recovery(write);
+  }
 }
 
 TEST_P(OverlapOfThreeScenarioTest, GroupWithAnExcludedDiskDropsItsStoppedWitness) {
