@@ -54,6 +54,9 @@ RunningTransaction::RunningTransaction(const HomeServices& home, RunningTransact
   requesters_ = predecessor.requesters_;
   deadline_ = predecessor.deadline_;
   request_class_ = predecessor.request_class_;
+  // Messages of the earlier attempts may be in flight, so no AttemptId may repeat. Those attempts
+  // do not count as retries.
+  attempt_count_ = admission_wait_count_ = predecessor.attempt_count_;
 }
 
 bool RunningTransaction::add_requester(const Requester& requester) {
@@ -77,7 +80,7 @@ void RunningTransaction::handle_timer() {
                       "the deadline passed at partition {} after {} attempts", primary_.id,
                       attempt_count_));
   } else if (request_class_ >= RequestClass::kMedium) {
-    wait_in_large_request_queue(attempt_count_ > 0);
+    wait_in_large_request_queue(attempt_count_ > admission_wait_count_);
   } else {
     start_attempt();
   }
