@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/replication/idle_marker.h"
 #include "cluster/replication/tail_mirror.h"
 #include "common/errors.h"
 
@@ -79,7 +80,7 @@ void WitnessStore::import_tail_mirrors() {
     return;
   }
   for (const std::string& name : *names) {
-    if (is_mirror_of(name, context_.incarnation)) {
+    if (is_mirror_of(name, context_.incarnation) || is_idle_marker(name)) {
       continue;
     }
     const std::string file_name = make_file_name(++last_file_number_);

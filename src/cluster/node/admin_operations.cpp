@@ -157,13 +157,18 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
       return wait_until_durable(now);
     }
     Status refusal = check_can_leave(now);
+    if (refusal.is_ok() && !command_.is_forced && needs_arbitrator() &&
+        !has_heard_from_arbitrator(now)) {
+      return std::nullopt;
+    }
     if (refusal.is_ok()) {
       membership_.get_intent().is_draining = true;
       last_live_epoch_ = get_last_possible_epoch();
       last_live_time_ = now;
       return std::nullopt;
     }
-    if (!command_.is_forced || !membership_.is_serving()) {
+    // A node that is promoted after it has left the view does not serve yet.
+    if (!command_.is_forced || (!membership_.is_serving() && !holds_volatile_commits(now))) {
       return refusal;
     }
     last_epoch_ = get_last_possible_epoch();
@@ -273,6 +278,21 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     return has_timed_out(now) ? Result<bool>(make_timeout_error()) : false;
   }
 
+  // Returns true if the arbitrator must be a witness once this node has left.
+  [[nodiscard]] bool needs_arbitrator() const {
+    std::vector<Member> others = list_live_nodes(*membership_.get_view());
+    std::erase(others, Member{context_.self.node, context_.incarnation});
+    return !is_ack_set_safe(*membership_.get_view(), others);
+  }
+
+  // An arbitrator that is not suspected yet may have stopped. If it never acts as a witness, its
+  // successor cannot prove that this node has every commit.
+  bool has_heard_from_arbitrator(TimePoint now) {
+    probe_periodically(now);
+    return membership_.get_peers().get_peer(kArbitratorId).answered_at >=
+           std::max(start_time_, now - settings_.control_timeout / 2);
+  }
+
   [[nodiscard]] Status check_can_leave(TimePoint now) const {
     const NodeId node = context_.self.node;
     if (membership_.get_view()->get_group(node).live.size() == 1) {
@@ -282,10 +302,8 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
       return make_error(ErrorCode::kUnavailable, "node {} cannot leave the view: {}", node,
                         membership_.get_status(now).reason);
     }
-    std::vector<Member> others = list_live_nodes(*membership_.get_view());
-    std::erase(others, Member{node, context_.incarnation});
     if (!command_.is_forced && membership_.get_peers().get_fault(kArbitratorId) != Fault::kNone &&
-        !is_ack_set_safe(*membership_.get_view(), others)) {
+        needs_arbitrator()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "without node {}, commits would wait for the unreachable arbitrator; start "
                         "the arbitrator first",

@@ -174,6 +174,7 @@ void ReplicationService::install_view(View view, TimePoint now) {
     context_.is_addressable = worker_count == context_.actor.get_worker_count();
     worker_count = context_.actor.get_worker_count();
   }
+  idle_marker_.install_view();
   if (was_live && !is_live_process(context_.view, context_.get_self())) {
     probe_links();
   }
@@ -233,6 +234,9 @@ void ReplicationService::restore_witness_logs() {
 }
 
 void ReplicationService::close_witness_logs(const CloseWitnessLogs& request) {
+  if (request.ends_generation) {
+    idle_marker_.remove_file();
+  }
   bool is_complete = true;
   for (auto& [partition, witness] : witnesses_) {
     witness.close_log(request.ends_generation);
@@ -266,9 +270,13 @@ void ReplicationService::add_witnesses(GroupId group) {
     } else if (!group_view.former_witnesses.empty()) {
       backfilling_groups_.push_back(group);
     }
+    const bool was_idle = is_restarted && idle_marker_.was_predecessor_idle(group_view);
     for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
       if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
-        witnesses_.try_emplace(partition, context_, partition);
+        Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;
+        if (was_idle) {
+          witness.record_idle_predecessor();
+        }
       }
     }
   }

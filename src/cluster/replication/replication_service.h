@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/replication/idle_marker.h"
 #include "cluster/replication/partition_replica.h"
 #include "cluster/replication/witness.h"
 
@@ -85,6 +86,7 @@ class ReplicationService final : public Actor {
   bool is_steady_ = false;  // All replicas are.
   std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
+  IdleMarker idle_marker_{context_};
   std::vector<GroupId>
       backfilling_groups_;                 // They have former witnesses, and this node holds logs.
   std::vector<GroupId> restarted_groups_;  // See is_restarted_holder.

@@ -55,6 +55,11 @@ void Witness::restore_log(StoredWitnessLog stored) {
   update_role();
 }
 
+void Witness::record_idle_predecessor() {
+  coverage_ = {context_.view.arbitrator.incarnation, kLastTerm};
+  update_role();
+}
+
 void Witness::close_log(bool ends_generation) {
   if (std::exchange(is_closed_, true)) {
     return;

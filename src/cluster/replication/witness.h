@@ -24,6 +24,8 @@ class Witness {
 
   // Adds the records of earlier processes. Precondition: the context's view is at least theirs.
   void restore_log(StoredWitnessLog stored);
+  // The view's arbitrator has acknowledged no record, so any log covers its acknowledgements.
+  void record_idle_predecessor();
   // Stops acknowledging for good, and writes all records to disk. See CloseWitnessLogs.
   void close_log(bool ends_generation);
   // Acts on the context's view, which has just changed. Returns false if it releases this log.

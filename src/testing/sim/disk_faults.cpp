@@ -189,8 +189,9 @@ bool FaultInjector::corrupt_file_of_running_node(NodeId target) {
   Disk& disk = simulation_.get_disk(target);
   const auto [name, content] = random_.draw_element(disk.get_image());
   const std::size_t offset = content.find_last_not_of('\0', random_.draw_below(content.size() + 1));
-  DamagedFile& file =
-      damaged_file_.emplace(DamagedFile{target, monitor_.get_view().number, name, content});
+  DamagedFile& file = damaged_file_.emplace(
+      DamagedFile{target, monitor_.get_view().number, simulation_.get_incarnation(target),
+                  simulation_.sum_counters()["damaged_files_total"], name, content});
   if (offset == std::string::npos || random_.draw_bool(0.3)) {
     spdlog::info("remove {}", name);
     disk.remove_file(name);
@@ -202,35 +203,33 @@ bool FaultInjector::corrupt_file_of_running_node(NodeId target) {
   return true;
 }
 
-void FaultInjector::repair_last_disk() {
-  if (!damaged_file_) {
+void FaultInjector::repair_last_disk(NodeId node) {
+  if (!damaged_file_ || damaged_file_->node != node || !simulation_.is_running(node) ||
+      std::exchange(damaged_file_->incarnation, simulation_.get_incarnation(node)) ==
+          simulation_.get_incarnation(node)) {
     return;
   }
   const DamagedFile& file = *damaged_file_;
   const auto counts_only_that_disk = [&](const auto& entry) {
-    const std::vector<Member> disks = entry.second.get_group(file.node).list_counted_disks();
-    return disks.size() == 1 && disks.front().node == file.node;
+    const std::vector<Member> disks = entry.second.get_group(node).list_counted_disks();
+    return disks.size() == 1 && disks.front().node == node;
   };
   const auto& views = monitor_.get_views();
-  if (cluster_.is_retired(file.node) ||
-      std::none_of(views.find(file.view), views.end(), counts_only_that_disk) ||
-      cluster_.wait_until_healthy(3s).is_ok()) {
+  if (std::none_of(views.find(file.view), views.end(), counts_only_that_disk) ||
+      simulation_.sum_counters()["damaged_files_total"] > file.detection_count) {
     return;
   }
-  const std::optional<NodeStatus> status = cluster_.get_operator().fetch_status(file.node);
-  if (!status || !status->reason.starts_with("cluster recovery waits for a disk that restores")) {
-    return;
+  spdlog::info("repair {} of node {}", file.name, node);
+  Disk& disk = simulation_.get_disk(node);
+  const DiskImage image = disk.get_image();
+  const auto current = image.find(file.name);
+  if (const std::optional<std::size_t> offset = file.flipped_offset; !offset) {
+    disk.add_file(file.name, file.content);
+  } else if (current != image.end() && *offset < current->second.size() &&
+             (current->second[*offset] ^ 1) == file.content[*offset]) {
+    disk.overwrite_file(file.name, *offset, file.content.substr(*offset, 1));
   }
-  spdlog::info("repair {} of node {}", file.name, file.node);
-  simulation_.crash_process(file.node);
-  DiskImage image = simulation_.get_disk(file.node).get_image();
-  if (!file.flipped_offset) {
-    image.emplace(file.name, file.content);
-  } else if (image.contains(file.name) && *file.flipped_offset < image.at(file.name).size()) {
-    image.at(file.name)[*file.flipped_offset] = file.content[*file.flipped_offset];
-  }
-  simulation_.get_disk(file.node).set_image(image);
-  cluster_.start_process(file.node);
+  damaged_file_->detection_count = -1;  // Repairs it only once.
   ++counters_["sim_repaired_files_total"];
 }
 

@@ -88,6 +88,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const std::set<std::string>& faul
   });
   for (const NodeId node : cluster.list_processes()) {
     simulation_.get_disk(node).set_observer([this, node](DiskOperation operation, const auto&) {
+      repair_last_disk(node);
       const bool is_common =
           operation == DiskOperation::kWrite || operation == DiskOperation::kSync;
       if (awaits_trigger_ && random_.draw_bool(is_common ? 0.001 : 0.01)) {
@@ -123,7 +124,6 @@ void FaultInjector::end_faults() {
   cluster_.end_faults();
   cluster_.run_for(std::max<Duration>(last_stall_end_time_ - simulation_.get_time(), 50ms));
   restore_current_disk();
-  repair_last_disk();
 }
 
 NodeId FaultInjector::wait_for_target(Duration mean_interval) {

@@ -57,6 +57,8 @@ class FaultInjector {
   struct DamagedFile {
     NodeId node;
     ViewNumber view;
+    Incarnation incarnation;           // The last process that has used the disk.
+    std::int64_t detection_count = 0;  // The counter of damaged files at that time.
     std::string name;
     std::string content;
     std::optional<std::size_t> flipped_offset;  // Absent if the file was removed.
@@ -156,9 +158,9 @@ class FaultInjector {
   void restore_current_disk();
   bool corrupt_file(NodeId target);
   bool corrupt_file_of_running_node(NodeId target);
-  // Reverts that damage if later faults made it hit the only counted disk of its group, and the
-  // cluster waits for such a disk.
-  void repair_last_disk();
+  // Reverts that damage when `node` restarts, if it is still undetected and later faults have made
+  // its disk the only counted one of its group. Call it before each disk operation.
+  void repair_last_disk(NodeId node);
   bool make_block_unreadable(NodeId target);
 
   Cluster& cluster_;

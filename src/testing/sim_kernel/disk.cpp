@@ -222,6 +222,13 @@ void Disk::overwrite_file(const std::string& file_name, std::uint64_t offset, By
   overwrite_bytes(inode.durable_content, offset, bytes);
 }
 
+void Disk::add_file(const std::string& file_name, const std::string& content) {
+  const auto inode = std::make_shared<Inode>(Inode{content, content, {}});
+  if (directory_.emplace(file_name, inode).second) {
+    durable_directory_[file_name] = inode;
+  }
+}
+
 void Disk::remove_file(const std::string& file_name) {
   directory_.erase(file_name);
   durable_directory_.erase(file_name);

@@ -66,6 +66,7 @@ class Disk {
   void set_image(const DiskImage& image);
   // Both change a file durably while it may be open. Precondition: the file exists.
   void overwrite_file(const std::string& file_name, std::uint64_t offset, ByteView bytes);
+  void add_file(const std::string& file_name, const std::string& content);  // Unless it exists.
   void remove_file(const std::string& file_name);
   // Makes every read of that byte fail until it is overwritten. Precondition: the file exists.
   void make_byte_unreadable(const std::string& file_name, std::uint64_t offset);

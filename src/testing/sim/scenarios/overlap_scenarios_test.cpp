@@ -33,16 +33,24 @@ INSTANTIATE_TEST_SUITE_P(Replicas, OverlapOfThreeScenarioTest, testing::Values(3
 TEST_P(OverlapOfTwoScenarioTest, NodeThatIsDrainedWithoutTheArbitratorTakesOverFromItsMemory) {
   options_.shape.group_count = 1;
   start_cluster();
-  // The arbitrator keeps the log of this absence, which ends before the last commits.
-  pause_nodes({kB}, 200ms);
-  wait_for_arbitrator_as_witness();
-  run_for(100ms);
   pause_nodes({kArbitratorId});
-  wait_until("the return", [&] { return is_live(kB); });
-  run_for(100ms);
+  Call write = commit_write();
+  cluster_->get_operator().send_command(kB, DrainCommand{/*is_forced=*/true});
+  wait_until_removed({kB});
+  crash_nodes({kA, kArbitratorId});
+  start_nodes({kA, kArbitratorId});
+  run_for(3s);
+  cluster_->end_faults();
+  expect_write_without_recovery(write);
+}
+
+TEST_P(OverlapOfTwoScenarioTest, DrainWaitsForAnArbitratorThatIsNotSuspectedYet) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  pause_nodes({kArbitratorId});
   Call write = commit_write();
   cluster_->get_operator().send_command(kB, DrainCommand{});
-  wait_until_removed({kB});
+  run_for(300ms);
   crash_nodes({kA, kArbitratorId});
   start_nodes({kA, kArbitratorId});
   run_for(3s);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/durability/disk_messages.h"
+#include "cluster/replication/idle_marker.h"
 #include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
@@ -36,6 +37,12 @@ class WitnessLogScenarioTest : public ScenarioTest {
     return std::ranges::count_if(get_disk(node).get_image(), [](const auto& file) {
       return file.first.starts_with("witness.");
     });
+  }
+
+  DiskImage list_tail_mirrors() {
+    DiskImage files = get_disk(kArbitratorId).get_shared_memory().get_image();
+    std::erase_if(files, [](const auto& file) { return is_idle_marker(file.first); });
+    return files;
   }
 
   void wait_for_promotion() {
@@ -791,7 +798,7 @@ TEST_P(ArbitratorLogScenarioTest, RackTakesOverAfterTheArbitratorCrashesTogether
   crash_nodes(Nodes{kArbitratorId} + second_side_);
   start_nodes({kArbitratorId});
   run_for(1s);
-  EXPECT_TRUE(get_disk(kArbitratorId).get_shared_memory().get_image().empty());
+  EXPECT_TRUE(list_tail_mirrors().empty());
   cut_power({kArbitratorId});
   start_nodes({kArbitratorId});
   resume_nodes(first_side_);
@@ -840,7 +847,7 @@ TEST_P(ArbitratorLogScenarioTest, MalformedSharedMemoryIsDiscarded) {
                                  encode_to_string(get_view().number, Lsn{1}, records));
   }
   start_nodes({kArbitratorId});
-  wait_until("the removal of the files", [&] { return shared_memory.get_image().empty(); });
+  wait_until("the removal of the files", [&] { return list_tail_mirrors().empty(); });
 }
 
 TEST_P(ArbitratorLogScenarioTest, SharedMemoryStaysSmallAndIsFreedWhenTheRackReturns) {
@@ -851,7 +858,7 @@ TEST_P(ArbitratorLogScenarioTest, SharedMemoryStaysSmallAndIsFreedWhenTheRackRet
     EXPECT_LT(contents.size(), 32 * kKiB) << name;
   }
   resume_nodes(first_side_);
-  wait_until("the removal of the files", [&] { return shared_memory.get_image().empty(); });
+  wait_until("the removal of the files", [&] { return list_tail_mirrors().empty(); });
 }
 
 TEST_P(ArbitratorLogScenarioTest, ReturnedRackIsCopiedAfterACrashOfTheArbitrator) {
