@@ -213,7 +213,7 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
 }
 
 void Primary::handle_split_round(TimePoint now) {
-  if (!commit_limits_.empty()) {
+  if (!commit_limits_.empty() || log_.get_commit_lsn() < term_start_lsn_) {
     advance_commit(now);
     context_.request_poll(partition_);
   }

@@ -1,6 +1,7 @@
 // Faults that arrive while the cluster still handles an earlier one.
 
 #include "cluster/membership/messages.h"
+#include "cluster/replication/split_guard.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -17,6 +18,15 @@ class OverlapScenarioTest : public ScenarioTest {
 
   void wait_for_arbitrator_as_witness() {
     wait_until("the witness", [&] { return is_arbitrator_witness(get_view()); });
+  }
+
+  void start_with_arbitrator_as_witness_of_last_group() {
+    start_cluster();
+    const Nodes absent_nodes = cluster_->list_peers(witnesses_.front());
+    pause_nodes(absent_nodes + Nodes{kB});
+    wait_for_arbitrator_as_witness();
+    resume_nodes({kB});
+    wait_until("the return", [&] { return is_live(kB); });
   }
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, OverlapScenarioTest, testing::Values(2, 3),
@@ -76,12 +86,7 @@ TEST_P(OverlapOfTwoScenarioTest, RecoveryAdoptsAProvisionalViewFromAVoterWithASt
 
 // The leader's side has no node of the last group, and the arbitrator reaches both sides.
 TEST_P(OverlapScenarioTest, SideWithoutAWholeGroupDoesNotCommitBetweenCommitsOfTheOther) {
-  start_cluster();
-  const Nodes absent_nodes = cluster_->list_peers(witnesses_.front());
-  pause_nodes(absent_nodes + Nodes{kB});
-  wait_for_arbitrator_as_witness();
-  resume_nodes({kB});
-  wait_until("the return", [&] { return is_live(kB); });
+  start_with_arbitrator_as_witness_of_last_group();
   // Only the leader proposes in time.
   intercept_frames<VoteRequest>(FrameAction::kBreak, [&](const FrameEvent& event, const auto&) {
     return event.sender.node != kA && event.receiver.node != event.sender.node;
@@ -97,6 +102,20 @@ TEST_P(OverlapScenarioTest, SideWithoutAWholeGroupDoesNotCommitBetweenCommitsOfT
   EXPECT_EQ(first_write.completion, Completion::kSucceeded);
   EXPECT_NE(minority_write.completion, Completion::kSucceeded);
   EXPECT_EQ(wait_for_completion(start_write(1)), Completion::kSucceeded);
+}
+
+TEST_P(OverlapScenarioTest, ReducedAckSetCommitsAsSoonAsTheOtherAckSetsReply) {
+  start_with_arbitrator_as_witness_of_last_group();
+  ASSERT_TRUE(get_view().get_group(witnesses_.front()).is_witnessed_by_arbitrator());
+  cluster_->set_load(0);
+  intercept_frames<SplitProbeReply>(FrameAction::kHold, match_receiver(kA));
+  crash_nodes({kB});
+  Call write = start_write();
+  run_for(15ms);
+  ASSERT_NE(write.completion, Completion::kSucceeded);
+  release_frames();
+  run_for(2ms);
+  EXPECT_EQ(write.completion, Completion::kSucceeded);
 }
 
 TEST_P(OverlapScenarioTest, EitherRackServesAfterTheLastNodesOfAllGroupsStopInTurn) {
