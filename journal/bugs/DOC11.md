@@ -7,14 +7,8 @@
   Tables share the lock of a partition key value, and the other client's IDs are those of updated rows.
 - **Fix:** a large dependent write first runs without locks, for up to eight rounds. If it exceeds a limit there, it takes no lock.
   If it has fetched up to 4.5 MiB, it then takes all locks in one round. Test: `LargeRequestTest.WriteThatExceedsALimitTakesNoLock`.
-- **Result:** the longest insert in three runs each, on a host with four to seven runnable threads for each core:
-
-  | Rows | Before | After |
-  |---|---|---|
-  | 32,000, refused | 1.64 to 1.91 s | 1.00 to 1.13 s |
-  | 16,000, committed as a medium request | 0.70 to 0.91 s | 0.46 to 0.62 s |
-
-  The second row does not use the new path, so it shows how much the host's load varied.
+- **Result:** in three alternating pairs of runs on a busy host, the longest insert took 0.76 to 1.12 s instead of 1.75 to 2.1 s. The
+  refusal took about 5 s instead of 3.4 s.
 - **Remaining:** each execution with 224,000 accesses took 0.35 to 0.52 s of CPU time there, and blocks its worker. A write that
   commits also holds its locks during its last executions. `test_inserts_during_update_of_three_unique_columns` in
   `tests/known_issues/test_statement_limits.py` is still expected to fail.

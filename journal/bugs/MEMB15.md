@@ -6,5 +6,4 @@
 - **Fix:** the declaration holds until no group has the arbitrator as a witness.
 - **Twins:** a declaration of nodes that the view does not list fails while the cluster waits for others.
 - **Cost:** none.
-- **Test:** `DeclarationTest.WaitForTheLogOfTheArbitratorIsReported`.
-- **Check:** the test was not seen to fail without this fix.
+- **Test:** `DeclarationTest.DeclarationOfTheArbitratorHoldsUntilItIsNoWitness`. The test that was first named passed without the fix.

@@ -5,8 +5,10 @@
 - **Cause:** `SwitchGate` opened such a scan although the primary had reported that it was ready.
 - **Fix:** the primary refuses the scan, withdraws its readiness after 1/16 of the timeout, and opens the scan when a third of
   the remaining timeout has passed since.
-- **Twins:** none found. A view that takes longer than that third still aborts the scan; waiting the full 500 ms of a report
-  would make it time out instead.
+- **Twins:** none found.
+- **Remaining:** a view that takes longer than that third, and arrives after the first pages, still aborts the scan. That did not
+  happen in 117 scans of three runs on a busy host.
+- **Failed attempt:** never opening a scan while a report is valid. In three runs, 23 of 148 scans then timed out.
 - **Not built:** a scan that survives a switch. Its before images exist only at the old primary, so it would need their replication.
 - **Cost:** such a scan opens about 100 ms later while a switch is pending.
 - **Test:** `SwitchGateTest.ScanWithAShortTimeoutOpensInTimeButOnlyAfterTheReadinessHasEnded`.

@@ -51,3 +51,36 @@ def test_cluster_starts_by_itself_with_an_empty_arbitrator(cluster, under_load):
         cluster.erase_disks(ARBITRATOR)
         cluster.start_nodes(*cluster.process_ids)
         cluster.wait_until_live()
+
+
+def take_first_group_offline(cluster):
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(2)
+    cluster.wait_for_durable_epochs()
+    cluster.kill_nodes(1)
+    cluster.wait_for_status(lambda status: status["offline_groups"], "the offline group")
+    cluster.wait_for_durable_epochs(25)
+    cluster.kill_nodes(ARBITRATOR)
+
+
+def test_printed_command_omits_the_nodes_of_an_offline_group(cluster):
+    take_first_group_offline(cluster)
+    cluster.kill_nodes(3)
+    cluster.wait_for_status(lambda status: (status["blocked"] or {}).get("command"), "the advice")
+    assert cluster.get_status()["blocked"]["command"].endswith("--node 0,3")
+    prompt = cluster.run_command("cluster", "declare-stopped", "--node", "0,1,2,3", check=False,
+                                 input="no\n")
+    assert "Do not erase" in prompt.stdout + prompt.stderr
+
+
+def test_status_names_the_group_whose_node_replaces_the_arbitrator(cluster):
+    take_first_group_offline(cluster)
+    cluster.send_signal(signal.SIGTERM, 3)
+    cluster.wait_for_exit(3)
+    cluster.start_nodes(1)
+    cluster.wait_for_status(
+        lambda status: "another node of group 1" in (status["blocked"] or {}).get("reason", ""),
+        "the reason")
+    cluster.start_nodes(3)
+    cluster.wait_for_status(lambda status: status["serving"] and not status["offline_groups"],
+                            "the return of both groups")

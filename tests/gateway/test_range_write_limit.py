@@ -1,8 +1,11 @@
-"""The limit on the rows that a range write changes in one worker."""
+"""Range writes at the limit on the rows that they change in one worker."""
+
+import time
 
 import psycopg
 import pytest
 
+from harness.cluster import ARBITRATOR
 from harness.programs import IS_SANITIZED
 from harness.sql_servers import open_gateway
 
@@ -25,3 +28,18 @@ def test_limit_does_not_depend_on_the_live_replicas(start_cluster):
             if has_peer:
                 cluster.kill_nodes(2)
         assert connection.execute("SELECT sum(amount) FROM item").fetchone() == (450_000,)
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitized worker exceeds the default timeouts")
+def test_repeated_large_update_gets_no_node_suspended_as_slow(start_cluster):
+    cluster = start_cluster(node_count=2)
+    with (open_gateway(cluster) as server,
+          psycopg.connect(server.get_connection_string(), autocommit=True) as connection):
+        connection.execute("CREATE TABLE item (owner int, id int, amount int, "
+                           "PRIMARY KEY (owner, id)) WITH (partition_key = 'owner')")
+        with connection.cursor().copy("COPY item FROM STDIN") as copy:
+            copy.write("".join(f"1\t{key}\t0\n" for key in range(120_000)))
+        end_time = time.monotonic() + 8
+        while time.monotonic() < end_time:
+            connection.execute("UPDATE item SET amount = amount + 1 WHERE owner = 1")
+    assert "(slow)" not in cluster.get_log_path(ARBITRATOR).read_text()

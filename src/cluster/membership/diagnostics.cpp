@@ -133,9 +133,16 @@ Blocker describe_unsynced_votes(const ClusterFacts& facts) {
 Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   if (has_single_counted_disk(facts.get_view()) &&
       facts.get_node(kArbitratorId).report == nullptr) {
+    const std::vector<GroupView>& groups = facts.get_view().groups;
+    // No offline group returns while the only serving one waits for its witness.
+    const auto waiting_group = std::ranges::find_if(groups, [](const GroupView& group) {
+      return group.has_ack_set() && group.is_witnessed_by_arbitrator();
+    });
     return {
-        "no epoch becomes durable until the arbitrator or a second data node with a working disk "
-        "runs",
+        fmt::format("no epoch becomes durable until the arbitrator or {} with a working disk runs",
+                    waiting_group == groups.end()
+                        ? "a second data node"
+                        : fmt::format("another node of group {}", waiting_group - groups.begin())),
         {kArbitratorId}};
   }
   Blocker blocker;
@@ -189,8 +196,10 @@ std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
     if (is_awaited && listed != nullptr && contains_member(running_processes, *listed)) {
       return {};
     }
-    // The next step of the recovery would wait for another listed node that does not answer.
-    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr)) {
+    // The next step of the recovery would wait for another listed node that does not answer. It
+    // does not wait for a sealed group, whose disks have the only copy of its rows.
+    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr &&
+                       (node == kArbitratorId || !status.view->get_group(node).is_sealed()))) {
       nodes.push_back(node);
     }
   }
@@ -222,13 +231,17 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
       "of them still runs, two clusters may serve at once.",
       describe_processes(nodes));
   for (std::size_t index = 0; index < view.groups.size(); ++index) {
-    if (view.groups[index].is_sealed()) {
-      continue;
-    }
     const std::vector<Member> replicas = view.groups[index].get_replicas();
     const auto declared_count = std::ranges::count_if(
         replicas, [&](Member member) { return contains_member(declared, member); });
-    if (leaves_outdated_replicas(view, view.groups[index], declared)) {
+    if (view.groups[index].is_sealed()) {
+      if (declared_count > 0) {
+        text += fmt::format(
+            "\nGroup {} is offline, and only the disks of its nodes have its rows. Do not erase "
+            "them.",
+            index);
+      }
+    } else if (leaves_outdated_replicas(view, view.groups[index], declared)) {
       text += fmt::format(
           "\nGroup {} loses its live replicas. Another replica takes over if a witness still has "
           "the log. Otherwise all groups recover the latest epoch that the remaining disks "

@@ -264,6 +264,7 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
   if (!is_restoring_ && std::ranges::any_of(peers_, &Peer::shares_ack_set)) {
     timeout_.record_own_delay(scheduling_delay);
   }
+  const bool is_late_by_design = std::exchange(has_done_long_work_, false) || is_restoring_;
   for (Peer& peer : peers_) {
     if (now - peer.silence_start >= settings_.control_timeout) {
       if (now < peer.last_heartbeat + kControlHeartbeatInterval) {
@@ -279,7 +280,7 @@ void WorkerMonitor::send_heartbeats(TimePoint now) {
     peer.last_heartbeat = now;
     context_.transport.send(
         get_endpoint(peer),
-        WorkerHeartbeat{is_restoring_ ? Duration{} : scheduling_delay, peer.is_unconfirmed});
+        WorkerHeartbeat{is_late_by_design ? Duration{} : scheduling_delay, peer.is_unconfirmed});
   }
   // Random intervals keep a periodic stall, such as CPU throttling, from hiding between the timers.
   const Duration interval = kWorkerHeartbeatInterval;

@@ -25,6 +25,8 @@ class WorkerMonitor final : public Actor {
   void record_ack_delay(NodeId node, Duration delay, TimePoint now);
   // A worker that restores a partition is late by design, so it reports no scheduling delay.
   void set_restoring(bool is_restoring) { is_restoring_ = is_restoring; }
+  // Likewise for the next heartbeat after large requests, which would delay any other primary too.
+  void record_long_work() { has_done_long_work_ = true; }
   // Returns true while the worker must drop all replication messages: the node is voting for a
   // cluster recovery. The next view ends this.
   [[nodiscard]] bool is_fenced() const { return fenced_view_.has_value(); }
@@ -82,6 +84,7 @@ class WorkerMonitor final : public Actor {
   WorkerSuspicions report_;
   std::optional<ViewNumber> fenced_view_;
   bool is_restoring_ = false;
+  bool has_done_long_work_ = false;  // Since the last heartbeat.
   TimePoint last_run_time_;
   TimePoint next_heartbeat_;
   TimePoint slowness_window_end_;

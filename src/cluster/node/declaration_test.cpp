@@ -149,6 +149,21 @@ TEST_P(DeclarationTest, WaitForTheLogOfTheArbitratorIsReported) {
   follow_advice(cluster, 2, "0");
 }
 
+TEST_P(DeclarationTest, DeclarationOfTheArbitratorHoldsUntilItIsNoWitness) {
+  TestCluster cluster(3, 2, GetParam());
+  cluster.form_cluster();
+  // The control threads of these nodes still vote, so the data nodes have a quorum.
+  for (const std::uint16_t node : {2, 4, 6}) {
+    cluster.get_simulation().pause_thread({{node}, kFirstWorkerLane}, 60s);
+  }
+  cluster.run_for(2s);
+  cluster.cut_power({0});
+  cluster.run_for(5s);
+  ASSERT_TRUE(is_arbitrator_witness(cluster.get_view(1)));
+  ASSERT_EQ(to_string(cluster.run_command(1, DeclareStoppedCommand{{kArbitratorId}}).status), "ok");
+  EXPECT_FALSE(is_arbitrator_witness(cluster.get_view(1)));
+}
+
 TEST_P(DeclarationTest, AdviceIncludesTheNodesThatTheNextStepAwaits) {
   TestCluster cluster(1, 2, GetParam());
   cluster.form_cluster();

@@ -107,6 +107,9 @@ void Worker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string
 
 TimePoint Worker::poll(TimePoint now) {
   monitor_.set_restoring(replication_.is_restoring());
+  if (transactions_.has_done_long_work()) [[unlikely]] {
+    monitor_.record_long_work();
+  }
   TimePoint deadline = kNever;
   visit_components([&](auto& component) { deadline = std::min(deadline, component.poll(now)); });
   return deadline;

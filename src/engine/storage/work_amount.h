@@ -27,6 +27,11 @@ struct WorkAmount {
             (amount.byte_count + divisor - 1) / divisor};
   }
 
+  // Returns the number of steps that would take about as long as all of this work.
+  [[nodiscard]] std::uint32_t estimate_total_steps() const {
+    return step_count + 32 * row_count + byte_count / 2;
+  }
+
   std::uint32_t step_count = 0;
   std::uint32_t row_count = 0;   // Rows that are fetched, or read from a prefix or a range.
   std::uint32_t byte_count = 0;  // A budget applies to the results and to the writes separately.

@@ -9,10 +9,8 @@ namespace {
 // Many small requests must not add up to a long batch either. The threshold is about 20 ms.
 RequestClass choose_first_class(const WorkAmount& batch_work) {
   constexpr std::uint32_t kMaxBatchStepCount = 4 << 20;
-  return batch_work.step_count + 32 * batch_work.row_count + batch_work.byte_count / 2 <
-                 kMaxBatchStepCount
-             ? RequestClass::kSmall
-             : RequestClass::kMinimal;
+  return batch_work.estimate_total_steps() < kMaxBatchStepCount ? RequestClass::kSmall
+                                                                : RequestClass::kMinimal;
 }
 
 bool are_all_routes_known(const BoundProgram& program) {

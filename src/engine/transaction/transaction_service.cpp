@@ -99,6 +99,10 @@ ReplicatedState& TransactionService::get_state(PartitionId partition) {
   return find_replica(partition)->state;
 }
 
+bool TransactionService::has_done_long_work() const {
+  return environment_->evaluator.has_done_long_work();
+}
+
 void TransactionService::set_log_checks(std::function<bool()> has_log_backlog,
                                         std::function<bool()> is_log_full) {
   environment_->is_log_full = std::move(is_log_full);

@@ -36,6 +36,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   // Creates the state on first use. It lives as long as the service; a partition that leaves the
   // node leaves it empty.
   ReplicatedState& get_state(PartitionId partition);
+  // Returns true if the last poll has spent milliseconds on the evaluation of requests.
+  [[nodiscard]] bool has_done_long_work() const;
   // Large writes wait while `has_log_backlog` returns true, and retry while `is_log_full` does.
   void set_log_checks(std::function<bool()> has_log_backlog, std::function<bool()> is_log_full);
 

@@ -95,7 +95,13 @@ class WorkEvaluator {
   }
   // Returns the sum of the evaluations since reset_total_work.
   [[nodiscard]] const WorkAmount& get_total_work() const { return total_work_; }
-  void reset_total_work() { total_work_ = {}; }
+  void reset_total_work() { previous_total_work_ = std::exchange(total_work_, {}); }
+  // Returns true if the evaluations since the last but one reset have taken milliseconds.
+  [[nodiscard]] bool has_done_long_work() const {
+    constexpr std::uint32_t kMinLongStepCount = 256 << 10;
+    return std::max(previous_total_work_.estimate_total_steps(),
+                    total_work_.estimate_total_steps()) >= kMinLongStepCount;
+  }
   [[nodiscard]] const ExecutionOutput& get_output() const { return executor_.get_output(); }
 
   // Returns a value that differs between two evaluations in `term` if a row that they read was
@@ -116,6 +122,7 @@ class WorkEvaluator {
   Failure failure_;
   bool read_set_exceeds_budget_ = false;
   WorkAmount total_work_;
+  WorkAmount previous_total_work_;
   Buffer ranges_;
   Buffer open_writes_;
   RowVersion partition_version_ = 0;  // At the last evaluation.

@@ -1,0 +1,9 @@
+# OPS131: the declaration that `status` prints includes the nodes of an offline group
+
+- **Found by:** the tester of the operator's tools (a model).
+- **Symptom:** an operator who ran it, and erased the declared nodes as documented, lost that group for good.
+- **Cause:** the advice added every listed process that did not answer.
+- **Fix:** it omits the nodes of a sealed group, unless the cluster waits for them.
+- **Twins:** if a declaration names such a node, its prompt says to keep the disk.
+- **Cost:** none.
+- **Test:** `test_printed_command_omits_the_nodes_of_an_offline_group`.
