@@ -69,3 +69,15 @@ pause_rack:1`, so the pause hit the leader. `charging` ran for 4 s with `scripts
 | CPU time of the whole run, s | 629, 621, 619 | 642, 644, 640 |
 
 The fixes cost 3.5% more CPU time. SQL has not been measured.
+
+## HIST10
+
+Three alternating runs of 09c2d71 and of the first commit with the liveness rounds, with 0 to 5% steal time. Each of the 24 nodes was paused and killed in
+turn, without an error.
+
+| Milliseconds | Without the fix | With it |
+|---|---|---|
+| Median p99 of `telco` | 1.0 to 1.9; about 1.1 on a quiet host | 1.8 to 3.4; about 2.3 on a quiet host |
+| Stall of a kill | 17 to 32 | 18 to 38 |
+| Median latency of `charging` | 1.23, 1.23, 1.30 | 1.85, 1.73, 2.02 |
+| Worst p99 of `charging` | 3.12, 2.93, 3.38 | 4.64, 5.63, 8.10 |

@@ -6,7 +6,7 @@
   return was durable, because the view had room for one seal, and a recovery could still need the first.
 - **Fix:** the view keeps `earlier_seals`. The new copy ends at the earlier seal or after the return, and reaches back to the start of
   the earlier copy, which its holder supplies. A recovery takes the seal that covers its restart epoch.
-- **No fix without permanent witnesses (HIST10):** both replicas crash within the milliseconds in which the first witnesses backfill.
+- **No fix without permanent witnesses:** both replicas crash within the milliseconds in which the first witnesses backfill.
   In run 1 they acknowledged a write just before the first crash; in run 2 it was never sent. No other process, and no disk, differs.
 - **Cost:** none without that fault.
 - **Test:** `OfflineScenarioTest.GroupGoesOfflineAgainBeforeItsReturnIsDurable` and `RecoveryReturnsToTheEarlierSeal`,

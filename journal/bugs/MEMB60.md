@@ -7,8 +7,24 @@
   - A backfill never continued under steady writes (MEMB61).
   - A node that had missed a recovery was no absent voter, so the erased nodes were a quorum. The view now names its last process.
   - Two seeds also discarded durable epochs (MEMB63).
-- **Still open:** just after a recovery, the primary acknowledges commits while the witnesses still copy what they lost. If its disk is
-  destroyed then, the absent replica cannot take over. 5 of 800 seeds fail if the erasure follows at once, and none of 1,200 if it follows
-  the backfill. The witnesses could withhold their acknowledgements until then; that has not been tried.
-- **Test:** `RackScenarioTest.NodesThatMissedARecoveryReplaceTheirErasedPeers`, and one ordinary seed of eight.
-  `tests/known_issues/test_simulated_faults.py` shows the remainder.
+  - After a recovery, or the loss of a whole witness set, the primary committed while the witnesses still copied what they had lost.
+    It now waits for that copy (`Primary::awaits_backfill`).
+  - That wait is one partition's, but a takeover needs all of them. So after a recovery that leaves a group with witnesses, the
+    results of writes wait for the first durable epoch.
+  - A backfill stopped while its witness had no stream, as during the promotion that needed it. A search now continues it.
+  - Only primaries supplied a backfill, although after a recovery a backup can have older records. A search asks backups too.
+- **Not built:** keeping the arbitrator in the ack set until its successors have backfilled. It is already a former witness until then,
+  and its acknowledgements would add no copy of the older records.
+- **Failed attempt:** the wait lasted until each witness had asked the primary in vain. It stalled commits for the copy from the former witnesses' files too, which
+  two scenarios showed. It now ends when the witness's log starts no later than the primary's.
+- **Limit:** records that a power loss has left on one disk are lost with that disk until the copy ends. No write is acknowledged in that time.
+- **Cost:** with an absent replica, the first write after a recovery waits for a copy of up to 40 MiB for each partition, and for one durable epoch.
+- **Test:** `WitnessLogScenarioTest.AbsentNodeTakesOverFromTheFirstCommitAfterARecovery`,
+  `tests/fault/test_simulated_takeover.py`, `RackScenarioTest.NodesThatMissedARecoveryReplaceTheirErasedPeers`, and one ordinary seed of eight, which no longer waits for a backfill.
+
+| `tessdb_sim --takeover --seed 1` | Failed seeds |
+|---|---|
+| Before the last four fixes | 5 of 800 |
+| With the two waits after a recovery | 3 of 800 |
+| Also with the wait after a lost witness set, and backups as sources | 1 of 800 |
+| With all fixes | 0 of 1,600 |

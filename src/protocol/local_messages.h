@@ -93,6 +93,7 @@ struct WorkerReport {
   // The groups of which this witness lacks records that the disk of a replica may need.
   std::vector<GroupId> incomplete_groups;
   std::vector<GroupId> unverified_groups;  // It does not know which records their disks need.
+  bool is_fetching = false;  // A replica gets records from the witnesses, or has just asked them.
 
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
 };

@@ -7,8 +7,6 @@ from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, run_program
 
 @pytest.mark.skipif(IS_SANITIZED, reason="the seeds take too long")
 @pytest.mark.parametrize("option", [
-    pytest.param("--takeover", marks=pytest.mark.xfail(
-        reason="MEMB60: the peer is lost during a backfill", raises=AssertionError, strict=False)),
     pytest.param("--saturate", marks=pytest.mark.xfail(
         reason="DOC8, TEST9: saturated nodes are suspended", raises=AssertionError, strict=False)),
 ])

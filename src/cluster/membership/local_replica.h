@@ -27,6 +27,15 @@ class LocalReplica {
   // Passes `view` to the workers only, so no epoch becomes durable by its rules. Returns false if
   // the node is fenced or `view` does not follow the installed one.
   bool install_provisional_view(const View& view);
+  // Passes `view` to the fenced workers of a restarted process. They then read their witness files,
+  // and its replicas fetch the records that their disks lack.
+  void start_fenced_fetch(const View& view) {
+    if (is_fencing_ && installed_view_ == ViewNumber{} &&
+        view.topology.get_worker_count(self_.node) == context_.get_worker_count() &&
+        std::exchange(fetching_view_, view.number) != view.number) {
+      workers_.install_view(view);
+    }
+  }
   void set_serving(const ServingUpdate& update) { workers_.set_serving(update); }
   // Stops serving, acknowledging and making epochs durable until the view after `view`.
   void start_fence(const View& view);
@@ -59,6 +68,7 @@ class LocalReplica {
   FlapDamper flap_damper_;
   ViewNumber placed_view_;
   ViewNumber installed_view_;
+  ViewNumber fetching_view_;
   Term stalled_learner_term_;
   Epoch durable_epoch_;
   TimePoint durable_epoch_time_;  // When it last changed, or the node last lacked complete memory.

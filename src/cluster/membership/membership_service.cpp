@@ -319,6 +319,11 @@ void MembershipService::update_replica(TimePoint now) {
   const View& view = *get_view();
   if (is_fence_requested()) {
     replica_->start_fence(view);
+    if (std::ranges::any_of(peers_.get_peers(), [&](const PeerTable::Peer& peer) {
+          return peer.report.blocker.needs_witness_logs && peer.report.view == view.number;
+        })) {
+      replica_->start_fenced_fetch(view);
+    }
   }
   const bool has_log_source =
       !view.get_group(context_.self.node).has_ack_set() ||

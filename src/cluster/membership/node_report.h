@@ -34,6 +34,8 @@ struct Blocker {
   std::string reason;
   std::vector<NodeId> awaited_nodes;
   bool allows_declaration = false;  // `cluster declare-stopped` can end the wait.
+  // A cluster recovery lacks a disk, and the witnesses' files may extend an outdated one.
+  bool needs_witness_logs = false;
 
   friend bool operator==(const Blocker&, const Blocker&) = default;
 };

@@ -156,6 +156,15 @@ std::vector<GroupId> list_uncovered_groups(const ClusterFacts& facts,
   return groups;
 }
 
+// A node whose workers have no view yet counts as restoring. With another worker count they get
+// none.
+bool is_extending_disk(const ClusterFacts& facts, NodeId node) {
+  const NodeReport& report = *facts.get_node(node).report;
+  return (report.replication.is_fetching || report.replication.log_state == LogState::kRestoring) &&
+         !report.has_stalled_restore && !report.has_bad_disk &&
+         report.description.worker_count == facts.get_view().topology.get_worker_count(node);
+}
+
 // Returns the latest surviving epoch below `limit` that a disk of every group restores.
 std::optional<Epoch> find_restorable_epoch(const ClusterFacts& facts,
                                            const DiskSummaries& summaries, Epoch limit) {
@@ -200,6 +209,26 @@ bool is_live_node_declared(const ClusterFacts& facts) {
   return std::ranges::any_of(list_live_nodes(facts.get_view()), [&](Member voter) {
     return facts.get_recovery_evidence().declared_stopped[voter.node.value];
   });
+}
+
+// Returns the nodes whose disks the logs of witnesses may extend, in the groups for which that
+// matters: those without a disk that restores `restart_epoch`, and those that have lost the disks
+// of their live nodes to a declaration, so that `restart_epoch` may be outdated too.
+std::vector<NodeId> list_extensible_disks(const ClusterFacts& facts, const DiskSummaries& summaries,
+                                          Epoch restart_epoch) {
+  const View& view = facts.get_view();
+  const std::vector<GroupId> uncovered = list_uncovered_groups(facts, summaries, restart_epoch);
+  const auto has_summary = [&](Member member) { return summaries.contains(member.node); };
+  std::vector<NodeId> nodes;
+  for (const auto& [node, summary] : summaries) {
+    const GroupView& group = view.get_group(node);
+    if (!group.witnesses.empty() &&
+        (std::ranges::count(uncovered, view.topology.get_group(node)) > 0 ||
+         (is_live_node_declared(facts) && std::ranges::none_of(group.live, has_summary)))) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
 }
 
 bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
@@ -311,6 +340,21 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
     return *blocker;
   }
   Epoch restart_epoch = std::get<Epoch>(result);
+  const std::vector<NodeId> extensible = list_extensible_disks(facts, summaries, restart_epoch);
+  if (const auto node = std::ranges::find_if(
+          extensible, [&](NodeId candidate) { return is_extending_disk(facts, candidate); });
+      node != extensible.end()) {
+    return Blocker{
+        fmt::format("cluster recovery waits until node {} has fetched the witnesses' log", *node),
+        {*node},
+        /*allows_declaration=*/false,
+        /*needs_witness_logs=*/true};
+  }
+  if (!extensible.empty() && is_live_node_declared(facts)) {
+    restart_epoch = std::max(
+        restart_epoch,
+        find_restorable_epoch(facts, summaries, {view.get_generation() + 1, 0}).value_or(Epoch{}));
+  }
   if (const std::vector<GroupId> uncovered = list_uncovered_groups(facts, summaries, restart_epoch);
       !uncovered.empty()) {
     const std::vector<NodeId> absent = list_missing_disks(view.topology, summaries, uncovered);
@@ -327,7 +371,8 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
       return Blocker{fmt::format("cluster recovery waits for a disk that restores epoch {} in "
                                  "group {}; if none is left, {}",
                                  restart_epoch, fmt::join(uncovered, ", "), advice),
-                     absent, /*allows_declaration=*/fallback.has_value()};
+                     absent, /*allows_declaration=*/fallback.has_value(),
+                     /*needs_witness_logs=*/!extensible.empty()};
     }
     restart_epoch = *fallback;
   }

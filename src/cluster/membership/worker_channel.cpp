@@ -70,6 +70,7 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
                       std::back_inserter(merged.switchable_partitions));
     merged.start_epoch = std::max(merged.start_epoch, report.start_epoch);
     merged.needs_new_term |= report.needs_new_term;
+    merged.is_fetching |= report.is_fetching;
     merged.has_lost_data |= report.has_lost_data;
     merged.copied_bytes += report.copied_bytes;
     merged.copy_total_bytes += report.copy_total_bytes;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/replication/liveness_guard.h"
 #include "cluster/replication/split_guard.h"
 
 namespace tessdb {
@@ -31,7 +32,7 @@ void Controller::handle_message(const Message& message, TimePoint now) {
   if (family == MessageFamily::kAdmin) {
     handle_admin_message(message, now);
   } else if (message.sender.is_client() || answer_split_probe(context_.transport, message) ||
-             exit_.handle_message(message)) {
+             answer_liveness_probe(context_.transport, message) || exit_.handle_message(message)) {
     return;
   } else if (family == MessageFamily::kDurability && durability_) {
     durability_->handle_message(message, now);

@@ -9,7 +9,7 @@ WitnessWorker::WitnessWorker(const ActorContext& context, FileSystem* shared_mem
       replication_(context, shared_memory) {}
 
 void WitnessWorker::handle_message(const Message& message, TimePoint now) {
-  if (message.sender.is_client()) {
+  if (message.sender.is_client() || replication_.handle_liveness_probe(message)) {
     return;
   }
   if (get_family(message.type) == MessageFamily::kReplication) {

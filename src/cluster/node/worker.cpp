@@ -7,6 +7,7 @@ namespace tessdb {
 Worker::Worker(const ActorContext& context)
     : context_(context),
       malformed_messages_(context.metrics),
+      liveness_guard_(context),
       transactions_(context),
       durability_(context),
       monitor_(context),
@@ -15,6 +16,7 @@ Worker::Worker(const ActorContext& context)
       }) {
   transactions_.set_log_checks([this] { return replication_.has_log_backlog(); },
                                [this] { return replication_.is_log_full(); });
+  transactions_.set_liveness_guard(liveness_guard_);
 }
 
 void Worker::handle_message(const Message& message, TimePoint now) {
@@ -28,13 +30,18 @@ void Worker::handle_message(const Message& message, TimePoint now) {
       break;
     case MessageFamily::kReplication:
       monitor_.record_contact(message.sender, now);
-      // A node that has voted for a cluster recovery acknowledges nothing more.
-      if (!monitor_.is_fenced()) {
+      // A node that has voted for a cluster recovery acknowledges nothing more. A fetch only
+      // moves records that exist, and may give the recovery a disk that it lacks.
+      if (!monitor_.is_fenced() || message.type == FetchRequest::kType ||
+          message.type == FetchResponse::kType || message.type == BackfillRequest::kType ||
+          message.type == BackfillResponse::kType) {
         replication_.handle_message(message, now);
       }
       break;
     case MessageFamily::kMembership:
       if (!answer_split_probe(context_.transport, message) &&
+          !replication_.handle_liveness_probe(message) &&
+          !liveness_guard_.handle_message(message, now) &&
           !dispatch_message<SplitProbeReply>(message, [&](const SplitProbeReply& reply) {
             replication_.handle_split_reply(message.sender, reply, now);
           })) {
@@ -54,6 +61,7 @@ void Worker::handle_message(const Message& message, TimePoint now) {
         if constexpr (std::is_same_v<decltype(component), TransactionService&>) {
           dispatch_message<InstallView>(message, [&](const InstallView& install) {
             install_topology(install.view.topology, now);
+            liveness_guard_.install_view(install.view, now);
           });
         }
       });
@@ -112,7 +120,7 @@ TimePoint Worker::poll(TimePoint now) {
   }
   TimePoint deadline = kNever;
   visit_components([&](auto& component) { deadline = std::min(deadline, component.poll(now)); });
-  return deadline;
+  return std::min(deadline, liveness_guard_.poll(now));
 }
 
 }  // namespace tessdb

@@ -3,6 +3,7 @@
 #include "cluster/durability/worker_durability.h"
 #include "cluster/membership/worker_monitor.h"
 #include "cluster/node/malformed_message_log.h"
+#include "cluster/replication/liveness_guard.h"
 #include "cluster/replication/replication_service.h"
 #include "engine/transaction/transaction_service.h"
 
@@ -38,6 +39,7 @@ class Worker final : public Actor {
   std::vector<PartitionId> partitions_;  // Those that the worker stores, in ascending order.
   MalformedMessageLog malformed_messages_;
   // Later members refer to earlier ones.
+  LivenessGuard liveness_guard_;
   TransactionService transactions_;
   WorkerDurability durability_;
   WorkerMonitor monitor_;

@@ -202,7 +202,7 @@ TimePoint Follower::poll(TimePoint now) {
     needs_ack_ = false;
     context_.send(primary_.node,
                   StreamAck{header_, is_admissible, copy_ ? copy_->get_bytes_per_second(now) : 0,
-                            is_learner ? log_.get_synced_lsn() : synced_lsn_, is_backfilling_});
+                            is_learner ? log_.get_synced_lsn() : synced_lsn_, backfill_lsn_});
   }
   return std::min(retransmit_time_, poll_deferred_commit(now));
 }

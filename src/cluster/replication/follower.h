@@ -25,9 +25,10 @@ class Follower {
   // delayed. Applying many at once overlaps their cache misses.
   void set_defers_commits(bool defers_commits);
   // See StreamAck.
-  void set_witness_state(Lsn synced_lsn, bool is_backfilling) {
+  void set_witness_state(Lsn synced_lsn, std::optional<Lsn> backfill_lsn) {
     synced_lsn_ = synced_lsn;
-    is_backfilling_ = is_backfilling;
+    // See Primary::awaits_backfill.
+    needs_ack_ |= std::exchange(backfill_lsn_, backfill_lsn) && !backfill_lsn && has_stream();
   }
   TimePoint poll(TimePoint now);
 
@@ -63,7 +64,7 @@ class Follower {
   Term request_term_;    // In which the stream was opened.
   LogPosition initial_tail_;
   std::optional<Lsn> synced_lsn_;
-  bool is_backfilling_ = false;
+  std::optional<Lsn> backfill_lsn_;
   bool accepts_copy_ = true;
   bool needs_ack_ = false;
   bool was_admissible_ = false;

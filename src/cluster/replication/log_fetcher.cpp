@@ -184,6 +184,11 @@ bool LogFetcher::is_stalled() const {
                              [&](Member witness) { return has_recent_contact(witness.node); });
 }
 
+bool LogFetcher::expects_records() const {
+  return stalled_round_count_ <= kMaxStalledRoundCount ||
+         has_holder(RecordAvailability::kPresent) || has_holder(RecordAvailability::kUnknown);
+}
+
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
   // A pause says nothing about the rate.
   if (now - std::exchange(last_progress_time_, now) > kBacklogSampleInterval / 5) {

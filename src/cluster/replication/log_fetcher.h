@@ -39,6 +39,8 @@ class LogFetcher {
   // Returns true if no record has arrived for 100 rounds, and not because a witness is silent: each
   // one refuses connections, has restarted without the record, or cannot read it.
   [[nodiscard]] bool is_stalled() const;
+  // Returns false if no record has arrived for 20 rounds, and no process offers the next one.
+  [[nodiscard]] bool expects_records() const;
 
  private:
   struct Holder {

@@ -83,7 +83,8 @@ struct StreamAck {
   std::uint64_t copy_bytes_per_second = 0;  // At which the follower accepts pieces.
   // From a witness or a learner: after a restart it needs the records after this LSN again.
   std::optional<Lsn> synced_lsn;
-  bool is_backfilling = false;  // A witness that may need older records from the primary.
+  // From a witness that may need older records from the primary: the base of its log.
+  std::optional<Lsn> backfill_lsn;
 };
 
 // Absent or promoted replica to witness. Only a witness that has installed `term` answers.

@@ -182,7 +182,7 @@ std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoi
   is_admissible_ = ack.is_admissible;
   accepted_bytes_per_second_ = ack.copy_bytes_per_second;
   synced_lsn_ = ack.synced_lsn ? ack.synced_lsn : synced_lsn_;
-  is_backfilling_ = ack.is_backfilling;
+  backfill_lsn_ = ack.backfill_lsn;
   const std::uint64_t remaining_count = header_.sequence - ack.header.sequence;
   if (remaining_count >= in_flight_.size()) {
     return std::nullopt;

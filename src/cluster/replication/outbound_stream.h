@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 
 #include "cluster/replication/primary_log.h"
 #include "cluster/replication/replica_log.h"
@@ -34,9 +35,9 @@ class OutboundStream {
   [[nodiscard]] StreamId get_id() const { return header_.stream; }
   [[nodiscard]] Lsn get_sent_lsn() const { return sent_.lsn; }
   [[nodiscard]] Lsn get_acked_lsn() const { return acked_.lsn; }
-  // See StreamAck. The second is true until the first acknowledgement.
+  // See StreamAck. The second is the highest LSN until the first acknowledgement.
   [[nodiscard]] std::optional<Lsn> get_synced_lsn() const { return synced_lsn_; }
-  [[nodiscard]] bool is_backfilling() const { return is_backfilling_; }
+  [[nodiscard]] std::optional<Lsn> get_backfill_lsn() const { return backfill_lsn_; }
   [[nodiscard]] Barrier get_acked_barrier() const { return acked_.barrier; }
   // Returns an LSN that the follower knows to be committed.
   [[nodiscard]] Lsn get_acked_commit_lsn() const { return acked_.commit_lsn; }
@@ -99,7 +100,7 @@ class OutboundStream {
   TimePoint commit_probe_time_;
   Duration ack_delay_{};
   bool is_admissible_ = false;
-  bool is_backfilling_ = true;
+  std::optional<Lsn> backfill_lsn_ = std::numeric_limits<Lsn>::max();
 };
 
 }  // namespace tessdb

@@ -22,6 +22,7 @@ void PartitionReplica::install_view(TimePoint now) {
     has_excluded_disk_ = false;
     all_counted_since_.reset();
     const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
+    recovery_term_ = is_listed ? term_ : Term{};
     is_restore_deferred_ = is_backup();
     start_restore(is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
                   : is_listed          ? RestoreTarget::kRestartEpoch
@@ -177,7 +178,10 @@ void PartitionReplica::start_primary(TimePoint now) {
   primary_since_ = term_;
   fetched_state_ = LogState::kCurrent;
   context_.count_event("replication_takeovers_total", "Times that a replica became primary");
-  observer_.start_primary(partition_, primary_.emplace(context_, partition_, log_), now);
+  const bool is_after_recovery =
+      log_.get_buffer().get_position(log_.get_commit_lsn()).term < recovery_term_;
+  observer_.start_primary(partition_,
+                          primary_.emplace(context_, partition_, log_, is_after_recovery), now);
 }
 
 void PartitionReplica::clear_role(TimePoint now) {
@@ -199,14 +203,16 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
       witness_synced_lsns_[sender] = progress.synced_lsn;
     }
   });
+  if (log_.is_complete() && is_live()) {
+    dispatch_message<BackfillRequest>(
+        message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
+  }
   if (primary_) {
     dispatch_message<StreamAck>(
         message, [&](const StreamAck& ack) { primary_->handle_stream_ack(sender, ack, now); });
     dispatch_message<StreamRequest>(message, [&](const StreamRequest& request) {
       primary_->handle_stream_request(sender, request, now);
     });
-    dispatch_message<BackfillRequest>(
-        message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
     return;
   }
   if (follower_) {
@@ -249,8 +255,9 @@ void PartitionReplica::answer_backfill_request(Member sender,
         buffer.count_bytes_after(min_lsn) - buffer.count_bytes_after(base_lsn);
     // Commits queue behind the pieces. These are urgent only if a replica has lost its memory.
     const std::size_t piece_bytes =
-        has_stopped_peer_ ? context_.settings.copy_piece_bytes
-                          : context_.get_partition_share(context_.settings.copy_piece_bytes);
+        has_stopped_peer_ || (primary_ && primary_->awaits_backfill())
+            ? context_.settings.copy_piece_bytes
+            : context_.get_partition_share(context_.settings.copy_piece_bytes);
     response.piece =
         buffer.copy_piece(base_lsn, ReadDirection::kBackward, std::min(missing_bytes, piece_bytes));
     base_lsn = response.piece.base.lsn;
@@ -516,6 +523,7 @@ void PartitionReplica::add_to_report(WorkerReport& report) const {
   report.has_lost_data |=
       is_listed && !get_group().is_promoting && !log_.is_complete() && !is_restoring();
   report.needs_witnesses |= needs_witnesses() || log_.has_disk_gap();
+  report.is_fetching |= fetcher_ && fetcher_->expects_records();
   report.log_state = std::max(report.log_state, get_log_state());
   if (primary_) {
     primary_->add_to_report(report);

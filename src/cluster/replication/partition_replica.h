@@ -130,6 +130,7 @@ class PartitionReplica {
   bool is_steady_ = false;
   std::size_t trimmed_chunk_count_ = 0;  // Of the log, after the last trim_log.
   Term term_;
+  Term recovery_term_;  // The first that it saw of this generation, if that listed this process.
   Term primary_since_;  // The term in which `primary_` started.
   // The log after this LSN is kept for an absent replica, up to its share of catch_up_log_bytes.
   std::optional<Lsn> catch_up_lsn_;

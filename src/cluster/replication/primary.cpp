@@ -10,8 +10,12 @@
 
 namespace tessdb {
 
-Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log)
-    : context_(context), partition_(partition), log_(log) {
+Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
+                 bool is_after_recovery)
+    : context_(context),
+      partition_(partition),
+      log_(log),
+      may_have_witness_gap_(is_after_recovery) {
   log_.apply_uncommitted_records();
   start_term();
 }
@@ -24,6 +28,7 @@ void Primary::start_term() {
     witness_start_lsn_ = find_witness_start_lsn(group);
   }
   group_ = group;
+  may_have_witness_gap_ |= has_lost_witness_set();
   // Other streams continue, so a copy survives the view change and a suspended node is a learner.
   std::erase_if(streams_, [&](const auto& stream) {
     const Member follower = stream->get_follower();
@@ -203,10 +208,11 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
     return;
   }
   const std::optional<Duration> delay = stream->handle_ack(ack, now);
-  if (!delay) {
+  if (!delay && !may_have_witness_gap_) {
     return;
   }
-  if (contains_member(group_.live, sender) || contains_member(group_.witnesses, sender)) {
+  if (delay &&
+      (contains_member(group_.live, sender) || contains_member(group_.witnesses, sender))) {
     context_.record_ack_delay(sender.node, *delay, now);
   }
   advance_commit(now);
@@ -271,12 +277,14 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
        base_timeout + std::min(4 * stream.get_ack_delay(), 2 * base_timeout)});
 }
 
-Duration Primary::estimate_queue_delay() const {
+Duration Primary::estimate_queue_delay(TimePoint now) const {
   Duration delay{};
   for (const auto& stream : streams_) {
     if (const Member follower = stream->get_follower();
         contains_member(group_.live, follower) || is_witness(follower)) {
-      delay = std::max(delay, stream->get_ack_delay());
+      // The last delay is outdated if a batch has already waited longer.
+      const TimePoint oldest_send_time = std::min(stream->get_ack_deadline({}), now);
+      delay = std::max({delay, stream->get_ack_delay(), now - oldest_send_time});
     }
   }
   return std::min(3 * delay, context_.actor.config.membership.control_timeout);
@@ -288,7 +296,7 @@ TimePoint Primary::check_required_learners(TimePoint now) {
     const OutboundStream& stream = *find_stream(learner.member);
     learner.is_ready |= stream.get_acked_lsn() >= learner.ready_lsn;
     deadline =
-        std::min(deadline, stream.get_ack_deadline(learner.timeout + estimate_queue_delay()));
+        std::min(deadline, stream.get_ack_deadline(learner.timeout + estimate_queue_delay(now)));
   }
   if (now >= deadline && !std::exchange(needs_new_term_, true)) {
     context_.count_event("replication_learner_stalls_total",
@@ -355,7 +363,7 @@ void Primary::remove_stale_streams(TimePoint now) {
 }
 
 bool Primary::advance_commit(TimePoint now) {
-  if (context_.split_guard.awaits_other_ack_sets()) [[unlikely]] {
+  if (context_.split_guard.awaits_other_ack_sets() || awaits_backfill()) [[unlikely]] {
     return false;
   }
   Lsn commit_lsn = log_.get_tail().lsn;
@@ -376,6 +384,7 @@ bool Primary::advance_commit(TimePoint now) {
     barrier = std::min(barrier, stream->get_acked_barrier());
   }
   log_.advance_commit(commit_lsn);
+  may_have_witness_gap_ &= commit_lsn < term_start_lsn_;
   if (barrier <= confirmed_barrier_) {
     return false;
   }
@@ -404,10 +413,18 @@ Lsn Primary::get_trim_limit(bool is_required_only) const {
   return limit;
 }
 
-bool Primary::has_backfilling_witness() const {
+bool Primary::has_lost_witness_set() const {
+  const View& view = context_.view;
+  return std::ranges::any_of(group_.former_witnesses, std::ranges::empty, &WitnessSet::members) &&
+         std::ranges::any_of(view.topology.list_peers(context_.actor.self.node), [&](NodeId peer) {
+           return find_member(group_.live, peer) == nullptr && can_be_survivor(view, peer);
+         });
+}
+
+bool Primary::has_backfilling_witness(Lsn min_lsn) const {
   return std::ranges::any_of(group_.witnesses, [&](Member witness) {
     const OutboundStream* stream = find_stream(witness);
-    return stream == nullptr || stream->is_backfilling();
+    return stream == nullptr || stream->get_backfill_lsn() >= min_lsn;
   });
 }
 

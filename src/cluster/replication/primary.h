@@ -14,7 +14,9 @@ namespace tessdb {
 class Primary final : public PrimaryLog {
  public:
   // Adopts all of `log`, which must be complete, and starts the term of the context's view.
-  Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log);
+  // `is_after_recovery` is true if `log` has no committed record of this generation.
+  Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
+          bool is_after_recovery);
 
   // Continues as primary in the term of the context's view.
   void start_term();
@@ -34,6 +36,11 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] Lsn get_synced_limit() const;
   // Returns true while a witness copies older records that no former witness has.
   [[nodiscard]] bool is_only_backfill_source() const;
+  // Returns true while commits wait for the backfill, because an absent replica may lack records
+  // that the witnesses have lost: in a cluster recovery, or with all members of a former set.
+  [[nodiscard]] bool awaits_backfill() const {
+    return may_have_witness_gap_ && has_backfilling_witness(log_.get_buffer().get_base().lsn + 1);
+  }
   void add_to_report(WorkerReport& report) const;
 
   LogPosition append_record(RecordType type, ByteView payload) override;
@@ -79,7 +86,10 @@ class Primary final : public PrimaryLog {
            contains_member(group_.live, required_followers_.front());
   }
   [[nodiscard]] bool is_group_peer(NodeId node) const;
-  [[nodiscard]] bool has_backfilling_witness() const;
+  // Returns true if all members of a former witness set have stopped while a replica needs its log.
+  [[nodiscard]] bool has_lost_witness_set() const;
+  // Ignores the witnesses whose logs start before `min_lsn`.
+  [[nodiscard]] bool has_backfilling_witness(Lsn min_lsn = 0) const;
   // Also true for a restarted arbitrator, which follows without being required.
   [[nodiscard]] bool is_witness(Member follower) const {
     return contains_member(group_.witnesses, follower) ||
@@ -98,7 +108,7 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] bool is_switch_planned() const;
   void require_if_current(const OutboundStream& stream, TimePoint now);
   // Returns how long a batch may wait on the link, judging by the ack set.
-  [[nodiscard]] Duration estimate_queue_delay() const;
+  [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
   TimePoint check_required_learners(TimePoint now);
   // Call it before the required followers or their streams change.
   void end_relay();
@@ -109,6 +119,7 @@ class Primary final : public PrimaryLog {
   ReplicationContext& context_;
   PartitionId partition_;
   ReplicaLog& log_;
+  bool may_have_witness_gap_;  // Until the next commit of a new term.
   GroupView group_;
   Lsn term_start_lsn_ = 0;
   Lsn witness_start_lsn_ = 0;

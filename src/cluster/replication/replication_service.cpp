@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/replication/liveness_guard.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -75,6 +76,28 @@ void ReplicationService::handle_split_reply(Endpoint sender, const SplitProbeRep
   if (context_.split_guard.handle_reply(sender, reply)) {
     advance_commits(now);
   }
+}
+
+bool ReplicationService::handle_liveness_probe(const Message& message) const {
+  Transport& transport = context_.actor.transport;
+  dispatch_message<LivenessProbe>(message, [&](const LivenessProbe& probe) {
+    if (probe.witnessed_group && can_seal_group(*probe.witnessed_group)) {
+      transport.send(message.sender, LivenessReply{probe.round, probe.witnessed_group});
+    }
+  });
+  return answer_liveness_probe(transport, message);
+}
+
+bool ReplicationService::can_seal_group(GroupId group) const {
+  const View& view = context_.view;
+  return group.value < view.groups.size() &&
+         contains_member(view.groups[group.value].witnesses, context_.get_self()) &&
+         view.topology.get_worker_count(context_.actor.self.node) ==
+             context_.actor.get_worker_count() &&
+         std::ranges::all_of(witnesses_, [&](const auto& entry) {
+           return view.topology.get_group(entry.first) != group ||
+                  entry.second.has_records_of_primary();
+         });
 }
 
 void ReplicationService::advance_commits(TimePoint now) {

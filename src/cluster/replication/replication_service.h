@@ -37,6 +37,8 @@ class ReplicationService final : public Actor {
                            TimePoint now) override;
   TimePoint poll(TimePoint now) override;
   void handle_split_reply(Endpoint sender, const SplitProbeReply& reply, TimePoint now);
+  // Returns false if `message` is no LivenessProbe.
+  bool handle_liveness_probe(const Message& message) const;
 
   // Returns the reason to refuse new writes, if too much of the worker's log is not durable. That
   // also bounds the backlog of each disk that counts.
@@ -52,6 +54,8 @@ class ReplicationService final : public Actor {
 
  private:
   [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
+  // Returns true if this worker's witness logs of `group` suffice for a seal.
+  [[nodiscard]] bool can_seal_group(GroupId group) const;
   void end_steady_state();
   // Polls the replicas that need it.
   TimePoint poll_replicas(TimePoint now);

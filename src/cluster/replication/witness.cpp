@@ -247,7 +247,9 @@ TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
     mirror_->update_file(now);
   }
   if (follower_) {
-    follower_->set_witness_state(log_.get_archive().get_synced_lsn(), needs_records_of_primary());
+    follower_->set_witness_state(
+        log_.get_archive().get_synced_lsn(),
+        needs_records_of_primary() ? std::optional(log_.get_base().lsn) : std::nullopt);
   }
   is_memory_full |= log_.count_unwritten_bytes() > context_.get_max_unwritten_bytes();
   const TimePoint deadline =
@@ -265,7 +267,8 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
     response.has_next_piece = log_.has_pending_read(requester.node);
     if (response.tail > response.requester_tail && log_.contains(after_lsn + 1)) {
       response.availability = RecordAvailability::kPresent;
-    } else if (context_.is_reading_witness_files || (is_searching() && search_.source)) {
+    } else if (context_.is_reading_witness_files ||
+               (is_searching() && (search_.source || (backfill_ && search_.round_count <= 1)))) {
       response.availability = RecordAvailability::kUnknown;
     }
     context_.send(requester.node, response);
@@ -324,8 +327,7 @@ void Witness::answer_backfill_request(Member sender, const BackfillRequest& requ
 }
 
 void Witness::handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now) {
-  const bool is_backfilling = follower_ && backfill_;
-  if ((!is_backfilling && !is_searching()) || !log_.is_started() ||
+  if ((!is_backfilling() && !is_searching()) || !log_.is_started() ||
       response.requester_base != log_.get_base()) {
     return;
   }
@@ -335,7 +337,7 @@ void Witness::handle_backfill_response(Member sender, BackfillResponse& response
     context_.count_event("replication_backfilled_pieces_total",
                          "Log pieces that a new witness copied from another holder");
   }
-  if (!is_backfilling) {
+  if (!is_backfilling()) {
     search_ = is_extended ? Search{.source = sender.node} : search_;
     return;
   }
@@ -348,7 +350,7 @@ void Witness::handle_backfill_response(Member sender, BackfillResponse& response
     backfill_ = Backfill{.response_delay = measure_backfill_delay(now), .source = sender};
     return;
   }
-  backfill_->is_primary_exhausted |= contains_member(get_group().live, sender);
+  backfill_->is_primary_exhausted |= sender == context_.get_primary(partition_);
   backfill_->exhausted_holders.push_back(sender);
   backfill_->has_reached_oldest_record |= response.has_oldest_record;
   if (backfill_->source == sender) {
@@ -371,7 +373,14 @@ bool Witness::is_backfill_memory_full() const {
 bool Witness::is_searching() const {
   return !reaches_every_disk_ && !is_closed_ && log_.is_started() &&
          !log_.get_archive().has_dropped_piece() &&
-         (follower_ ? !backfill_ : is_listed_ && get_group().is_offline());
+         (follower_ ? !is_backfilling() : is_listed_ && get_group().is_offline());
+}
+
+// After a cluster recovery, a backup may have restored older records than the primary.
+std::vector<NodeId> Witness::list_search_sources() const {
+  std::vector<NodeId> nodes = context_.list_possible_holders(partition_);
+  std::ranges::transform(get_group().live, std::back_inserter(nodes), &Member::node);
+  return nodes;
 }
 
 TimePoint Witness::poll_search(TimePoint now) {
@@ -384,8 +393,7 @@ TimePoint Witness::poll_search(TimePoint now) {
   if (search_.round_count > 0) {
     search_.source.reset();
   }
-  for (const NodeId node :
-       search_.source ? std::vector{*search_.source} : context_.list_possible_holders(partition_)) {
+  for (const NodeId node : search_.source ? std::vector{*search_.source} : list_search_sources()) {
     if (node != context_.actor.self.node || log_.has_earlier_archives()) {
       context_.send_unless_backlogged(node, BackfillRequest{partition_, log_.get_base()});
     }
@@ -397,7 +405,7 @@ TimePoint Witness::poll_search(TimePoint now) {
 }
 
 TimePoint Witness::poll_backfill(TimePoint now) {
-  if (!backfill_ || !follower_->has_stream()) {
+  if (!is_backfilling()) {
     return kNever;
   }
   if (now < backfill_->request_time) {

@@ -37,6 +37,10 @@ class Witness {
 
   // Returns true if this log makes those of the former witnesses unnecessary.
   [[nodiscard]] bool has_whole_log() const;
+  // Returns true if the backfill needs no more records from the primary.
+  [[nodiscard]] bool has_records_of_primary() const {
+    return log_.is_started() && !needs_records_of_primary();
+  }
   // Returns whether this log continues the disk of every replica, or std::nullopt if no process
   // has told it where those end.
   [[nodiscard]] std::optional<bool> extends_every_disk() const;
@@ -77,6 +81,10 @@ class Witness {
   [[nodiscard]] bool needs_records_of_primary() const {
     return backfill_ && !backfill_->is_primary_exhausted;
   }
+  // Without a stream, as during a promotion, a search continues the backfill.
+  [[nodiscard]] bool is_backfilling() const {
+    return backfill_ && follower_ && follower_->has_stream();
+  }
   void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
   // Returns true if an absent replica's disk may lack records that only its peers have.
   [[nodiscard]] bool awaits_first_backfill() const;
@@ -89,6 +97,7 @@ class Witness {
   [[nodiscard]] bool is_backfill_memory_full() const;
   TimePoint poll_backfill(TimePoint now);
   [[nodiscard]] bool is_searching() const;
+  [[nodiscard]] std::vector<NodeId> list_search_sources() const;
   TimePoint poll_search(TimePoint now);
 
   ReplicationContext& context_;

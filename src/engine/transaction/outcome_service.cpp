@@ -357,7 +357,8 @@ void OutcomeService::queue_write_replies(Requesters requesters, Epoch epoch, Byt
                                          std::optional<Barrier> barrier) {
   for (const Requester& requester : requesters) {
     const EncodedExecuteReply reply{requester.request_id, epoch, {body}};
-    if (requester.waits_for_durability) [[unlikely]] {
+    if (requester.waits_for_durability || primary_.environment.awaits_witness_backfill())
+        [[unlikely]] {
       primary_.replies.queue_durable_reply(requester, reply, epoch);
     } else {
       primary_.replies.queue_result(requester, reply, epoch,

@@ -7,17 +7,18 @@ namespace tessdb {
 void ReplyQueue::release_confirmed_messages() {
   const Barrier confirmed_barrier = log_.get_confirmed_barrier();
   const RelayId relay = log_.get_relay();
+  release_guarded_replies();
   ByteView headers = headers_.get_view();
   std::size_t frame_offset = 0;
   for (; !headers.empty() && load_unaligned<Barrier>(headers.data()) <= confirmed_barrier;
        headers.remove_prefix(sizeof(EntryHeader))) {
     const auto header = load_unaligned<EntryHeader>(headers.data());
-    if (header.relay == kNoRelay || header.relay != relay) {
-      environment_.context.transport.get_send_buffer(header.receiver, header.urgency)
-          .append({frames_.get_view().data() + frame_offset, header.frame_size});
-    }
-    if (header.is_client_reply) {
-      environment_.metrics.record_latency(environment_.now - header.arrival_time);
+    const ByteView frame{frames_.get_view().data() + frame_offset, header.frame_size};
+    if (!environment_.is_round_complete(header.liveness_round)) {
+      guarded_replies_.get_tail().append(headers.substr(0, sizeof(EntryHeader)));
+      guarded_replies_.get_tail().append(frame);
+    } else if (header.relay == kNoRelay || header.relay != relay) {
+      send_entry(header, frame);
     }
     frame_offset += header.frame_size;
   }
@@ -25,7 +26,8 @@ void ReplyQueue::release_confirmed_messages() {
     headers_.pop_front(headers_.size() - headers.size());
     frames_.pop_front(frame_offset);
   }
-  if (large_entry_barrier_ <= confirmed_barrier) {
+  if (large_entry_.barrier <= confirmed_barrier &&
+      environment_.is_round_complete(large_entry_.liveness_round)) {
     large_entry_size_ = 0;
   }
   for (; large_message_bytes_ > 0 && large_messages_.front().first <= confirmed_barrier;
@@ -36,10 +38,40 @@ void ReplyQueue::release_confirmed_messages() {
   release_durable_replies(confirmed_barrier);
 }
 
+void ReplyQueue::send_entry(const EntryHeader& header, ByteView frame) {
+  environment_.context.transport.get_send_buffer(header.receiver, header.urgency).append(frame);
+  if (header.is_client_reply) {
+    environment_.metrics.record_latency(environment_.now - header.arrival_time);
+  }
+}
+
+void ReplyQueue::refuse_entry(const EntryHeader& header, ByteView frame, const Status& status) {
+  environment_.refuse_request(
+      {header.receiver, load_unaligned<RequestId>(frame.data() + kFrameHeaderSize)},
+      RefusalReason::kInterrupted, status);
+}
+
+template <typename Visitor>
+void ReplyQueue::pop_guarded_reply(Visitor&& visit) {
+  const ByteView entries = guarded_replies_.get_view();
+  const auto header = load_unaligned<EntryHeader>(entries.data());
+  visit(header, entries.substr(sizeof(header), header.frame_size));
+  guarded_replies_.pop_front(sizeof(header) + header.frame_size);
+}
+
+void ReplyQueue::release_guarded_replies() {
+  while (!guarded_replies_.empty() &&
+         environment_.is_round_complete(
+             load_unaligned<EntryHeader>(guarded_replies_.get_view().data()).liveness_round)) {
+    pop_guarded_reply(std::bind_front(&ReplyQueue::send_entry, this));
+  }
+}
+
 void ReplyQueue::release_held_replies() {
   for (; !held_replies_.empty(); held_replies_.pop_front()) {
     const DurableReply& reply = held_replies_.front();
-    if (reply.barrier > log_.get_confirmed_barrier() || exceeds_epoch_limit(reply.epoch)) {
+    if (reply.barrier > log_.get_confirmed_barrier() || exceeds_epoch_limit(reply.epoch) ||
+        !environment_.is_round_complete(reply.requester.liveness_round)) {
       return;
     }
     environment_.context.transport.get_send_buffer(reply.requester.endpoint, Urgency::kPaced)
@@ -55,7 +87,7 @@ void ReplyQueue::record_large_entry(const EntryHeader& header) {
     large_message_bytes_ += header.frame_size;
   } else if (header.frame_size > large_entry_size_) {
     large_entry_size_ = header.frame_size;
-    large_entry_barrier_ = header.barrier;
+    large_entry_ = static_cast<const Destination&>(header);
   }
 }
 
@@ -70,13 +102,15 @@ void ReplyQueue::interrupt_requests(const Status& status) {
     const auto header = load_unaligned<EntryHeader>(header_bytes.data());
     const ByteView frame = remaining_frames.read_bytes(header.frame_size);
     if (header.is_client_reply) {
-      environment_.refuse_request(
-          {header.receiver, load_unaligned<RequestId>(frame.data() + kFrameHeaderSize)},
-          RefusalReason::kInterrupted, status);
+      refuse_entry(header, frame, status);
     } else {
       headers_.get_tail().append(header_bytes);
       frames_.get_tail().append(frame);
     }
+  }
+  while (!guarded_replies_.empty()) {
+    pop_guarded_reply(
+        [&](const EntryHeader& header, ByteView frame) { refuse_entry(header, frame, status); });
   }
   for (std::deque<DurableReply>* replies : {&held_replies_, &durable_replies_}) {
     for (const DurableReply& reply : std::exchange(*replies, {})) {

@@ -9,7 +9,8 @@
 namespace tessdb {
 
 // Implements the reply rule for one primary: a message leaves once the whole ack set has
-// acknowledged a batch that was sent after the message was queued. Messages leave in order.
+// acknowledged a batch that was sent after the message was queued. Messages leave in order, except
+// that later ones overtake a reply that still waits for its Requester::liveness_round.
 class ReplyQueue {
  public:
   ReplyQueue(WorkerEnvironment& environment, PrimaryLog& log)
@@ -18,13 +19,17 @@ class ReplyQueue {
   // Ignores Requester::waits_for_durability.
   template <typename M>
   void queue_reply(const Requester& requester, const M& reply) {
-    add_entry({log_.request_barrier(), requester.endpoint, requester.arrival_time}, reply);
+    queue_reply(requester, reply, log_.request_barrier());
   }
   // For a reply that was computed before `barrier` was requested.
   template <typename M>
   void queue_reply(const Requester& requester, const M& reply, Barrier barrier) {
-    if (barrier > log_.get_confirmed_barrier()) {
-      add_entry({barrier, requester.endpoint, requester.arrival_time}, reply);
+    if (barrier > log_.get_confirmed_barrier() ||
+        !environment_.is_round_complete(requester.liveness_round)) {
+      environment_.request_round(requester.liveness_round);
+      add_entry({barrier, requester.endpoint, requester.arrival_time, Urgency::kPaced,
+                 requester.liveness_round},
+                reply);
       return;
     }
     environment_.metrics.record_latency(environment_.now - requester.arrival_time);
@@ -36,6 +41,7 @@ class ReplyQueue {
     if (!exceeds_epoch_limit(epoch)) [[likely]] {
       return queue_reply(requester, reply, barrier);
     }
+    environment_.request_round(requester.liveness_round);
     DurableReply& entry = held_replies_.emplace_back(DurableReply{barrier, epoch, requester});
     append_frame(entry.frame, reply);
     held_reply_bytes_ += sizeof(entry) + entry.frame.size();
@@ -74,7 +80,7 @@ class ReplyQueue {
   void interrupt_requests(const Status& status);
 
   [[nodiscard]] std::size_t get_queued_bytes() const {
-    return headers_.size() + frames_.size() + held_reply_bytes_;
+    return headers_.size() + frames_.size() + guarded_replies_.size() + held_reply_bytes_;
   }
   // Omits one large reply, and the large votes and decisions of about one large request, so that
   // they cannot exclude the small ones. A write of a reference table has a copy for each partition.
@@ -91,6 +97,7 @@ class ReplyQueue {
     Endpoint receiver;
     TimePoint arrival_time;
     Urgency urgency = Urgency::kPaced;
+    LivenessRound liveness_round = 0;
   };
 
   struct EntryHeader : Destination {
@@ -114,6 +121,7 @@ class ReplyQueue {
     header.receiver = destination.receiver;
     header.arrival_time = destination.arrival_time;
     header.urgency = destination.urgency;
+    header.liveness_round = destination.liveness_round;
     header.is_client_reply = get_family(M::kType) == MessageFamily::kClient;
     Buffer& tail = frames_.get_tail();
     const std::size_t offset = tail.size();
@@ -129,6 +137,12 @@ class ReplyQueue {
   }
   void record_large_entry(const EntryHeader& header);
   void add_durable_entry(DurableReply entry);
+  void send_entry(const EntryHeader& header, ByteView frame);
+  void refuse_entry(const EntryHeader& header, ByteView frame, const Status& status);
+  // Removes the first entry of `guarded_replies_`, after calling visit(header, frame).
+  template <typename Visitor>
+  void pop_guarded_reply(Visitor&& visit);
+  void release_guarded_replies();
   void release_held_replies();
   void release_durable_replies(Barrier confirmed_barrier);
 
@@ -137,8 +151,10 @@ class ReplyQueue {
   // The frames are apart, so that discarding a relayed one reads none of its cache lines.
   ByteQueue headers_;
   ByteQueue frames_;
-  std::size_t large_entry_size_ = 0;  // Of one of `frames_`, or 0.
-  Barrier large_entry_barrier_ = 0;
+  // The confirmed replies that wait for their round: each EntryHeader is followed by its frame.
+  ByteQueue guarded_replies_;
+  std::size_t large_entry_size_ = 0;  // Of one queued frame, or 0.
+  Destination large_entry_;
   std::deque<std::pair<Barrier, std::size_t>> large_messages_;  // To workers, with their sizes.
   std::size_t large_message_bytes_ = 0;
   std::deque<DurableReply> durable_replies_;

@@ -109,6 +109,10 @@ void TransactionService::set_log_checks(std::function<bool()> has_log_backlog,
   environment_->has_log_backlog = std::move(has_log_backlog);
 }
 
+void TransactionService::set_liveness_guard(LivenessGuard& guard) {
+  environment_->liveness_guard = &guard;
+}
+
 void TransactionService::handle_message(const Message& message, TimePoint now) {
   environment_->now = now;
   const MessageType type = message.type;
@@ -362,6 +366,9 @@ void TransactionService::handle_execute_request(const Message& message) {
       [[unlikely]] {
     return;
   } else if (PartitionServer* server = find_server(request.header.partition)) [[likely]] {
+    if (is_write && environment_->liveness_guard != nullptr) {
+      queued.requester.liveness_round = environment_->liveness_guard->get_next_round();
+    }
     server->get_batch().add_request(queued);
   } else {
     request.program_id = kInlineProgramId;

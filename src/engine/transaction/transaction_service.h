@@ -11,6 +11,7 @@
 
 namespace tessdb {
 
+class LivenessGuard;
 class PartitionServer;
 class RequestBatch;
 class RequestForwarder;
@@ -40,6 +41,8 @@ class TransactionService final : public Actor, public PrimaryObserver {
   [[nodiscard]] bool has_done_long_work() const;
   // Large writes wait while `has_log_backlog` returns true, and retry while `is_log_full` does.
   void set_log_checks(std::function<bool()> has_log_backlog, std::function<bool()> is_log_full);
+  // The results of writes wait for the rounds of `guard`, which must outlive the service.
+  void set_liveness_guard(LivenessGuard& guard);
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <random>
 #include <span>
 
+#include "cluster/replication/liveness_guard.h"
 #include "common/object_pool.h"
 #include "engine/transaction/admission_control.h"
 #include "engine/transaction/coordinator/access_batch.h"
@@ -29,6 +31,7 @@ struct Requester {
   RequestId request_id = 0;
   TimePoint arrival_time;
   bool waits_for_durability = false;
+  LivenessRound liveness_round = 0;  // The result of a write waits for it.
 };
 
 // The sends of one transaction. Empty for a transaction that the server started.
@@ -62,6 +65,21 @@ struct WorkerEnvironment {
   // Returns the term of this node's group, or 0 unless this incarnation is live in it.
   [[nodiscard]] Term find_own_term() const;
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
+  [[nodiscard]] bool is_round_complete(LivenessRound round) const {
+    return round == 0 || liveness_guard->is_complete(round);
+  }
+  void request_round(LivenessRound round) const {
+    if (round != 0) {
+      liveness_guard->request_round(round);
+    }
+  }
+  // Returns true from a cluster recovery that leaves a group with witnesses until the next durable
+  // epoch, which shows that they have backfilled every partition. See Primary::awaits_backfill.
+  [[nodiscard]] bool awaits_witness_backfill() const {
+    return epochs.durable.generation < view.get_generation() && !view.restart_epochs.empty() &&
+           std::ranges::any_of(view.groups,
+                               [](const GroupView& group) { return !group.witnesses.empty(); });
+  }
   // Returns std::nullopt until another process has reported its clock.
   [[nodiscard]] std::optional<Timestamp> get_cluster_time() const;
   // Extends `timeout` by the pacing of a prepare, its vote and its decision.
@@ -105,6 +123,7 @@ struct WorkerEnvironment {
   // Returns true if much of the worker's log is not durable.
   std::function<bool()> has_log_backlog = [] { return false; };
   std::function<bool()> is_log_full = [] { return false; };  // It has reached its limit.
+  LivenessGuard* liveness_guard = nullptr;  // Without one, no write waits for a round.
   PrepareBudget prepare_budget;
   // Until then, requests that a catalog change has refused may return before the next one.
   TimePoint next_catalog_change_time;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/membership/messages.h"
-#include "cluster/replication/messages.h"
 
 namespace tessdb::sim {
 
@@ -154,10 +153,6 @@ void FaultInjector::observe_frame(const FrameEvent& event) {
   if (const auto vote = event.decode_as<ViewVote>();
       vote && vote->kind == ViewVoteKind::kAccepted && event.sender.node == kArbitratorId) {
     granted_node_ = event.receiver.node;
-  }
-  if (const auto response = event.decode_as<BackfillResponse>();
-      response && !response->piece.records.empty()) {
-    last_backfill_time_ = simulation_.get_time();
   }
   if (simulation_.get_time() < duplication_end_time_) {
     schedule_duplicate_prepare(event);

@@ -30,8 +30,7 @@ class FaultInjector {
   // Crashes one node of some groups, which then stay stopped during all faults.
   std::vector<NodeId> stop_survivors();
   // Call it after end_faults. Erases the peers of `survivors`, which must then take over.
-  // With `awaits_backfill`, the witnesses first copy what they lost in the faults.
-  Status check_takeover(const std::vector<NodeId>& survivors, bool awaits_backfill);
+  Status check_takeover(const std::vector<NodeId>& survivors);
   // Call it after end_faults. Requires the cluster to serve while one disk fails or is full, in
   // half of the runs also after a power loss.
   Status check_service_with_bad_disk();
@@ -185,7 +184,6 @@ class FaultInjector {
   TimePoint last_stall_end_time_;
   TimePoint rack_return_time_;
   TimePoint last_isolation_end_time_ = TimePoint::min();
-  TimePoint last_backfill_time_;
   std::optional<DamagedFile> damaged_file_;  // `damaged_node_` may still report a complete disk.
   TimePoint duplication_end_time_;
   std::optional<RemovedDisk> removed_disk_;

@@ -226,8 +226,7 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   const int max_fault_count = random.draw_bool(0.03) ? 80 : 12;
   injector.inject_faults(mean_interval * random.draw_between(4, max_fault_count), mean_interval);
   injector.end_faults();
-  if (const Status status =
-          checks_takeover ? injector.check_takeover(survivors, !options.checks_takeover) : Status();
+  if (const Status status = checks_takeover ? injector.check_takeover(survivors) : Status();
       !status.is_ok()) {
     return {make_error(status.get_code(), "without the peers of the stopped nodes: {}",
                        status.get_message()),

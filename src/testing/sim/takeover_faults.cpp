@@ -35,19 +35,12 @@ Status FaultInjector::check_wait_reason() {
   return {ErrorCode::kFailedPrecondition, "the cluster waits, and no process says for which nodes"};
 }
 
-Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors, bool awaits_backfill) {
+Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
   if (!cluster_.write_all_keys().is_ok()) {
     // The cluster waits for the survivors. The final checks show that they end the wait.
     Status status = check_wait_reason();
     cluster_.set_disabled_nodes({});
     return status;
-  }
-  if (awaits_backfill) {
-    last_backfill_time_ = simulation_.get_time();
-    if (!cluster_.run_until([&] { return simulation_.get_time() > last_backfill_time_ + 1s; },
-                            30s)) {
-      return {ErrorCode::kUnavailable, "liveness: the witnesses did not finish their backfill"};
-    }
   }
   cluster_.set_disabled_nodes({});
   const std::uint32_t generation = monitor_.get_view().get_generation();

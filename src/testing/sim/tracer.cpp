@@ -70,11 +70,11 @@ void trace_frame(const FrameEvent& event) {
       ScanPageRequest, ScanPageReply, DigestRequest, DigestReply, SubscribeRequest,
       ViewNotification, EpochNotification, AdminRequest, AdminReply, InstallView, ServingUpdate,
       EpochUpdate, WorkerReport, LearnerHold, StreamRequest, StreamStart, LogBatch, CopyPiece,
-      StreamProbe, StreamAck, LinkProbe, FetchRequest, FetchResponse, Heartbeat, ChosenView,
-      ProvisionalView, WatermarkConfirmation, VoteRequest, ViewVote, WorkerHeartbeat,
-      WorkerSuspicions, WorkerFence, EpochAnnouncement, EpochReport, StepRequest, Vote, Resolution,
-      CommitAcknowledgement, ResolutionRequest, Handoff, CommitStatusRequest, CommitStatusReply,
-      DiscardNotice>(event);
+      StreamProbe, StreamAck, LinkProbe, FetchRequest, FetchResponse, BackfillRequest,
+      BackfillResponse, Heartbeat, ChosenView, ProvisionalView, WatermarkConfirmation, VoteRequest,
+      ViewVote, WorkerHeartbeat, WorkerSuspicions, WorkerFence, EpochAnnouncement, EpochReport,
+      StepRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest, Handoff,
+      CommitStatusRequest, CommitStatusReply, DiscardNotice>(event);
   spdlog::trace("<- {} {}", format_endpoint(event.sender), text);
 }
 

@@ -39,8 +39,10 @@ TEST_P(SplitGuardScenarioTest, OnlyOneSideCommitsWhereverTheArbitratorIs) {
     Call other_side_write = start_stamp(remote_key_);
     run_for(20ms);
     Call read = start_call({{history::StepKind::kReadField, remote_key_, 0, history::kStamp}});
+    // The leader's side commits, but acknowledges nothing, because the other group may be lost.
+    EXPECT_EQ(read_field(key_, history::kStamp), leader_side_write.id);
     run_for(3s);
-    EXPECT_EQ(leader_side_write.completion, Completion::kSucceeded);
+    EXPECT_NE(leader_side_write.completion, Completion::kSucceeded);
     EXPECT_NE(other_side_write.completion, Completion::kSucceeded);
     EXPECT_EQ(read.completion, Completion::kFailed);
     get_network().heal_partitions();

@@ -51,7 +51,10 @@ class WitnessLogScenarioTest : public ScenarioTest {
   }
 
   void lose_backfill_requests() {
-    intercept_frames<BackfillRequest>(FrameAction::kBreak, [](const auto&...) { return true; });
+    intercept_frames<BackfillRequest>(FrameAction::kBreak,
+                                      [](const FrameEvent& event, const auto&) {
+                                        return event.sender.node != event.receiver.node;
+                                      });
   }
 
   Nodes list_witnesses() {
@@ -100,6 +103,20 @@ class WitnessLogScenarioTest : public ScenarioTest {
     crash_nodes(peers_);
     start_nodes({kA});
     expect_takeover(write, 2);
+  }
+
+  // Returns the last write before the stop.
+  Call stop_cluster_without_a() {
+    commit_transfer_without_a();
+    crash_nodes({kA});
+    run_for(2s);
+    Call write = commit_write();
+    cluster_->get_operator().send_command(kB, StopClusterCommand{});
+    wait_until("the stop", [&] {
+      return std::ranges::none_of(cluster_->list_processes(),
+                                  [&](NodeId node) { return get_simulation().is_running(node); });
+    });
+    return write;
   }
 
   void terminate_process(NodeId node) {
@@ -458,6 +475,53 @@ TEST_P(WitnessLogScenarioTest, NodeThatIsAbsentDuringAPowerLossTakesOverAfterIt)
   commit_transfer_without_a();
   run_for(3500ms);
   expect_takeover_after_recovery();
+}
+
+TEST_P(WitnessLogScenarioTest, AbsentNodeTakesOverFromTheFirstCommitAfterARecovery) {
+  options_.config.replication.retained_log_bytes = 1 * kMiB;
+  start_cluster();
+  commit_transfer_without_a();
+  run_for(1s);
+  Nodes processes = cluster_->list_processes();
+  cut_power(processes);
+  lose_backfill_requests();
+  std::erase(processes, kA);
+  start_nodes(processes);
+  wait_until(
+      "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
+  run_for(1500ms);  // The client learns the view.
+  Call write = start_write();
+  run_for(1s);
+  if (write.completion != Completion::kSucceeded) {
+    release_frames();
+  }
+  ASSERT_EQ(wait_for_completion(write), Completion::kSucceeded);
+  crash_nodes(peers_);
+  release_frames();
+  start_nodes({kA});
+  expect_takeover(write, 2);
+}
+
+TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsErasedPeersAfterAClusterStop) {
+  start_cluster();
+  Call write = stop_cluster_without_a();
+  for (const NodeId peer : peers_) {
+    get_disk(peer).set_image({});
+  }
+  start_nodes(cluster_->list_processes());
+  expect_takeover(write, 2);
+}
+
+TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsDeclaredPeersAfterAClusterStop) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  Call write = stop_cluster_without_a();
+  start_nodes({kArbitratorId, kA});
+  run_for(2s);
+  cluster_->get_operator().send_command(kA, DeclareStoppedCommand{peers_});
+  wait_for_promotion();
+  run_for(1500ms);  // The client learns the view.
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
 TEST_P(WitnessLogScenarioTest, CheckpointWaitsForTheStalledDisksOfTheWitnesses) {
@@ -893,9 +957,7 @@ TEST_P(WitnessLogOfThreeScenarioTest, BackupSuppliesTheBackfillAfterARecovery) {
   run_for(1s);
   Nodes processes = cluster_->list_processes();
   cut_power(processes);
-  intercept_frames<BackfillRequest>(FrameAction::kBreak, [](const FrameEvent& event, const auto&) {
-    return event.sender.node != event.receiver.node;
-  });
+  lose_backfill_requests();
   std::erase(processes, kA);
   start_nodes(processes);
   wait_until(

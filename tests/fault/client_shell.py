@@ -1,34 +1,11 @@
-"""Common code of the scripts of the area `history`."""
+"""Drives one client of the C++ library from a test."""
 
-import contextlib
 import dataclasses
 import subprocess
-import tempfile
 import threading
 import time
-from pathlib import Path
 
-from harness.cluster import ClusterOptions, open_cluster
-from harness.programs import kill_program
-from known_issues.reproduction import IS_CONTROL, exit_with_verdict, get_client_path
-
-
-class SetupError(Exception):
-    """The script did not reach the state that it tests."""
-
-
-def run_script(check):
-    exit_with_verdict(lambda: check(IS_CONTROL))
-
-
-@contextlib.contextmanager
-def open_temporary_cluster(**options):
-    with tempfile.TemporaryDirectory(prefix="history-") as name:
-        with open_cluster(
-                Path(name) / "cluster", ClusterOptions(wait_timeout_seconds=45,
-                                                       **options)) as cluster:
-            cluster.wait_until_healthy()
-            yield cluster
+from harness.programs import BUILD_DIRECTORY, kill_program
 
 
 @dataclasses.dataclass
@@ -48,20 +25,13 @@ class Reply:
 class ClientShell:
     """One client of the C++ library. client_shell.cpp lists the commands."""
 
-    def __init__(self, cluster, host=None, seed_node_id=None):
-        command = ["setpriv", "--pdeathsig", "KILL", *cluster.network.get_command_prefix(host),
-                   get_client_path("client_shell.cpp"), cluster.config_path]
-        if seed_node_id is not None:
-            command += [
-                f"{cluster.network.get_address(seed_node_id)}:{cluster.get_port(seed_node_id)}",
-                (cluster.directory / "admin_password").read_text().strip(),
-                cluster.directory / "ca.crt"
-            ]
+    def __init__(self, cluster):
+        command = ["setpriv", "--pdeathsig", "KILL", BUILD_DIRECTORY / "client_shell",
+                   cluster.config_path]
         self.process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE,
                                         stdout=subprocess.PIPE, text=True)
         cluster.cleanup.callback(kill_program, self.process)
-        if (status := self.process.stdout.readline().strip()) != "ok":
-            raise SetupError(f"Client::connect returned {status!r}")
+        assert self.process.stdout.readline().strip() == "ok"
 
     def send(self, *arguments):
         print(*arguments, file=self.process.stdin, flush=True)
@@ -77,8 +47,7 @@ class ClientShell:
 
     def require(self, *arguments):
         reply = self.call(*arguments)
-        if not reply.is_ok:
-            raise SetupError(f"{arguments} returned {reply.code}: {reply.message}")
+        assert reply.is_ok, f"{arguments} returned {reply.code}: {reply.message}"
         return reply
 
     def wait_until_ok(self, *arguments):

@@ -1,0 +1,14 @@
+# MEMB150: an absent replica cannot replace a peer that is lost after `cluster stop`
+
+- **Found by:** the tester of the tools (a model).
+- **Symptom:** the cluster waited for the lost disk. A declaration returned all groups to the epoch of the replica's departure, and lost 719 to 1,099 durable commits.
+- **Cause:** a recovery counted only the disks of data nodes. Restarted processes gave their workers no view, and fenced workers ignored fetches, so
+  the witnesses' files extended no disk.
+- **Fix:** while a recovery lacks a disk of a group that had witnesses, the fenced workers install the last view, and that group's replicas fetch from the
+  witnesses' files. The recovery waits while one of them makes progress.
+- **Twin:** after the declaration of a group's live nodes, no watermark may show that the remaining disk is outdated. That disk is extended too, and
+  the recovery takes the last epoch that every group restores.
+- **Limit:** after a power loss the files can end before the durable epoch. The cluster then waits as before, and a declaration loses less.
+- **Cost:** such a recovery restores every disk twice, and waits 1 s after the last fetched record.
+- **Test:** `test_absent_node_replaces_its_peer_after_a_cluster_stop`, and `WitnessLogScenarioTest.*AfterAClusterStop`.
+  `DeclarationTest.RecoveryFallsBackToAnEarlierGeneration` now deletes the arbitrator's witness files, which would prevent the loss that it expects.

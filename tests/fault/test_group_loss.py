@@ -1,0 +1,76 @@
+"""Acknowledged writes survive while all nodes of a group are down."""
+
+import signal
+import time
+
+import pytest
+
+from fault.client_shell import ClientShell, CounterWriter
+from harness.cluster import ARBITRATOR
+
+
+def open_client(cluster):
+    cluster.wait_until_healthy()
+    client = ClientShell(cluster)
+    client.require("create", "balance")
+    return client
+
+
+# With 4 groups, one node collects the liveness rounds of the others.
+@pytest.mark.parametrize("node_count", [6, 8])
+def test_recovery_keeps_writes_that_started_after_the_stop(start_cluster, node_count):
+    cluster = start_cluster(node_count=node_count, wait_timeout_seconds=45)
+    client = open_client(cluster)
+    writer = CounterWriter(client, "balance", client.find_key(0))
+    time.sleep(1)
+    cluster.pause_and_kill_nodes(3, 4)
+    stop_time = time.monotonic()
+    time.sleep(2)
+    writer.stop()
+    assert writer.list_acknowledged(0)
+    cluster.start_nodes(3, 4)
+    cluster.wait_until_live()
+    stored_value = int(client.wait_until_ok("read", "balance", writer.key).values[0])
+    assert [value for value, _ in writer.list_acknowledged(stop_time) if value > stored_value] == []
+
+
+# With one group, the remaining processes are no quorum without a declaration.
+@pytest.mark.parametrize("node_count", [2, 4])
+def test_absent_node_replaces_its_peer_after_a_cluster_stop(start_cluster, node_count):
+    cluster = start_cluster(node_count=node_count)
+    client = open_client(cluster)
+    key = client.find_key(0)
+    cluster.kill_nodes(2)
+    cluster.wait_for_durable_epochs()
+    client.require("upsert", "balance", key, 7)
+    cluster.run_command("cluster", "stop")
+    for node_id in set(cluster.process_ids) - {2}:
+        cluster.wait_for_exit(node_id)
+    cluster.start_nodes(*set(cluster.process_ids) - {1})
+    if node_count == 2:
+        cluster.wait_for_status(lambda status: status.get("blocked"), "the wait for node 1")
+        cluster.run_command("cluster", "declare-stopped", "--node", 1, "--yes")
+    assert client.wait_until_ok("read", "balance", key).values == ["7"]
+
+
+def test_replacement_of_the_arbitrator_keeps_its_witness_log(start_cluster):
+    """Follows "Replacing the arbitrator" in docs/runbook.md."""
+    cluster = start_cluster(settings={"replication.retained_log_bytes": "16KiB",
+                                      "replication.catch_up_log_bytes": "16KiB",
+                                      "replication.copy_piece_bytes": "1KiB"})
+    client = open_client(cluster)
+    key = client.find_key(0)
+    cluster.kill_nodes(2, 4)
+    for value in range(3000):
+        client.wait_until_ok("upsert", "balance", key, value)
+    cluster.start_nodes(4)
+    cluster.wait_for_status(lambda status: status["nodes"][3]["state"] == "live", "node 4")
+    cluster.send_signal(signal.SIGTERM, ARBITRATOR)
+    cluster.wait_for_exit(ARBITRATOR)
+    cluster.wait_for_status(lambda status: status["nodes"][1].get("can_take_over"), "the backfill")
+    cluster.erase_disks(ARBITRATOR)
+    cluster.start_nodes(ARBITRATOR)
+    cluster.kill_nodes(1)
+    cluster.erase_disks(1)
+    cluster.start_nodes(2)
+    assert client.wait_until_ok("read", "balance", key).values == ["2999"]
