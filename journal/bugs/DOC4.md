@@ -7,8 +7,10 @@
 - **Fix:** the seal says whether another replica may be running. If so, a client that sees the group go offline keeps
   its requests for up to 2 s.
   While a replica restores its disk or applies the log, the seal says that too, and requests wait until their timeout.
-- **No fix for a silent replica:** in run 1 it is paused and resumes after 4 s; in run 2 its machine is destroyed. Until then all other
-  processes see the same, and in run 2 requests must fail at once (MEM14). Earlier libraries always fail at once.
+- **No fix for a silent replica:** in run 1 it is paused and resumes after 4 s; in run 2 it stays paused for an hour. For 4 s all other
+  processes see the same, and in run 2 the group is offline, so requests must fail at once (MEM14). Any longer wait moves the errors of run 1 into a
+  breach of that promise in run 2. An earlier version of this argument destroyed the machine in run 2, which is wrong: the host of a paused process
+  still accepts connections. Earlier libraries always fail at once.
   The test of this case in `tests/fault/test_late_takeover.py` is expected to fail.
 - **Cost:** if that replica is silent but does not run, the requests of the first 2 s fail at their end, not at once.
 - **Failed attempts:** the client used the suspended replicas of the sealed view, and then those of the view before it.
