@@ -5,14 +5,12 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | State | IDs |
 |---|---|
 | Strict, as judged by a model that did not write them | TEST3, 6 to 8, 11 to 13, 16, 20, 22 to 26, 31, 33 and 34; TEST28 with RES16, and TEST29 with DOC7 |
-| Strict, without such a review | TEST5, 10, 14, 17 to 19, 21 and 30 |
+| Strict, without such a review | TEST2, 4, 5, 10, 14, 17 to 19, 21 and 30 |
 | Not done | TEST9 |
 
 | Partly strict | Gap |
 |---|---|
-| TEST1 | One witness's overflow excuses its group |
-| TEST2 | The takeover waits for the backfill (MEMB60) |
-| TEST4 | A restarted witness's files do not count |
+| TEST1 | With two absent replicas, an overflow excuses both |
 | TEST27 | The memory of a large request is a reserve, not a counter (RES40) |
 | TEST32 | The signals are a loop at real-time priority |
 

@@ -96,9 +96,12 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     for (const GroupId group : report->overflowed_groups) {
       if (received_log_bytes_[group][member.node] >=
           simulation_.get_config().replication.min_witness_log_bytes) {
-        overflowed_groups_.insert(group);
+        record_overflow(group, member);
       }
     }
+  } else if (const auto stored = event.decode_as<StoredWitnessLog>();
+             stored && member.node == kArbitratorId) {
+    record_stored_log(member, *stored);
   } else if (const auto request = event.decode_as<AdminRequest>()) {
     if (const auto* declaration = std::get_if<DeclareStoppedCommand>(&request->command);
         declaration != nullptr && !declaration->is_dry_run) {
@@ -162,8 +165,8 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
   if (is_recovery) {
     replicas_.clear();
   }
-  std::erase_if(overflowed_groups_, [&](GroupId group) {
-    return get_view().groups[group.value].list_witness_sets().empty();
+  std::erase_if(overflowed_witnesses_, [&](const auto& entry) {
+    return get_view().groups[entry.first.value].list_witness_sets().empty();
   });
   std::erase_if(received_log_bytes_, [&](const auto& entry) {
     return get_view().groups[entry.first.value].list_witness_sets().empty();
@@ -176,6 +179,49 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
   std::erase_if(replicas_, [&](Member member) {
     return failed_restores_.contains(member) && !has_rows(member);
   });
+}
+
+void ClusterMonitor::record_overflow(GroupId group, Member witness) {
+  std::vector<Member>& members = overflowed_witnesses_[group][witness];
+  for (const WitnessSet& set : get_view().groups[group.value].list_witness_sets()) {
+    if (members.empty() && contains_member(set.members, witness)) {
+      members = set.members;
+    }
+  }
+}
+
+bool ClusterMonitor::has_exceeded_witness_log(GroupId group) const {
+  const auto witnesses = overflowed_witnesses_.find(group);
+  const auto has_kept_records = [&](Member member) {
+    return is_running(member) && !witnesses->second.contains(member) &&
+           contains_member(get_view().groups[group.value].list_log_holders(), member);
+  };
+  return witnesses != overflowed_witnesses_.end() &&
+         std::ranges::any_of(witnesses->second, [&](const auto& entry) {
+           return std::ranges::none_of(entry.second, has_kept_records);
+         });
+}
+
+void ClusterMonitor::record_stored_log(Member arbitrator, const StoredWitnessLog& stored) {
+  if (std::exchange(restored_arbitrator_, arbitrator) != arbitrator) {
+    restored_coverages_.clear();
+  }
+  if (stored.tail && stored.tail->header.coverage) {
+    restored_coverages_[stored.partition] = *stored.tail->header.coverage;
+  }
+}
+
+// The files of a data node do not count: no process can prove where its log ended.
+bool ClusterMonitor::has_whole_log(const View& view, GroupId group, Member witness) const {
+  const auto is_covered = [&](PartitionId partition) {
+    const auto entry = restored_coverages_.find(partition);
+    return entry != restored_coverages_.end() && entry->second.incarnation == witness.incarnation &&
+           entry->second.last_term >= view.groups[group.value].term;
+  };
+  return is_running(witness) ||
+         (witness.node == kArbitratorId && !declared_nodes_.contains(kArbitratorId) &&
+          is_running(restored_arbitrator_) &&
+          std::ranges::all_of(view.topology.list_partitions(group), is_covered));
 }
 
 bool ClusterMonitor::has_rows(Member member) const {
@@ -194,11 +240,12 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
       std::ranges::all_of(live_sets_.at(&group - view.groups.data()), has_member_with_rows)) {
     return true;
   }
+  const GroupId group_id{static_cast<std::uint16_t>(&group - view.groups.data())};
   const bool has_witness_log =
       std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
-        return std::ranges::any_of(set.members, [&](Member member) { return is_running(member); });
+        return std::ranges::any_of(
+            set.members, [&](Member member) { return has_whole_log(view, group_id, member); });
       });
-  const GroupId group_id{static_cast<std::uint16_t>(&group - view.groups.data())};
   const auto has_usable_disk = [&](NodeId node) {
     return !unusable_nodes_.contains(node) && !declared_nodes_.contains(node);
   };

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/replication/witness_store_messages.h"
 #include "protocol/view.h"
 #include "testing/sim_kernel/simulation.h"
 
@@ -32,10 +33,9 @@ class ClusterMonitor {
   [[nodiscard]] Epoch get_durable_epoch() const;
 
   // Returns true if a witness has dropped records of `group` since all its replicas were last live,
-  // and had received min_witness_log_bytes by then. No other cause of a drop excuses anything.
-  [[nodiscard]] bool has_exceeded_witness_log(GroupId group) const {
-    return overflowed_groups_.contains(group);
-  }
+  // and no running member of its set still has them. A drop counts only after the witness has
+  // received min_witness_log_bytes.
+  [[nodiscard]] bool has_exceeded_witness_log(GroupId group) const;
 
   // Only the first violation is kept.
   void report_violation(std::string description);
@@ -53,6 +53,10 @@ class ClusterMonitor {
   void observe_frame(const FrameEvent& event);
   void record_view(const View& view);
   void record_view_change(const View& previous, const View& view);
+  void record_overflow(GroupId group, Member witness);
+  void record_stored_log(Member arbitrator, const StoredWitnessLog& stored);
+  // Returns true if `witness` runs, or its successor has read files with all that it acknowledged.
+  [[nodiscard]] bool has_whole_log(const View& view, GroupId group, Member witness) const;
   [[nodiscard]] bool has_rows(Member member) const;
   [[nodiscard]] bool has_survivor(const View& view, const GroupView& group) const;
   void check_recovery_cause(const View& previous, const View& view);
@@ -74,7 +78,11 @@ class ClusterMonitor {
   // that they cannot get the records that they lack.
   std::map<NodeId, std::uint64_t> declared_nodes_;  // With the ID of a request that has not failed.
   std::set<NodeId> unusable_nodes_;
-  std::set<GroupId> overflowed_groups_;
+  // For each group, the witnesses that have dropped records, with the members of their sets.
+  std::map<GroupId, std::map<Member, std::vector<Member>>> overflowed_witnesses_;
+  // What the last arbitrator process that has read its files has found at the ends of their logs.
+  Member restored_arbitrator_;
+  std::map<PartitionId, AckCoverage> restored_coverages_;
   std::map<GroupId, std::map<NodeId, std::size_t>> received_log_bytes_;  // While it has witnesses.
   Status violation_;
 };
