@@ -86,7 +86,7 @@ Blocker describe_missing_quorum(const ClusterFacts& facts) {
   const Responders responders = facts.get_responders();
   Blocker blocker{fmt::format("no quorum of view {} is reachable", facts.get_view().number)};
   blocker.allows_declaration = has_process_of_each_group(facts);
-  for (const Member voter : list_voters(facts.get_view())) {
+  for (const Member voter : list_unsealed_voters(facts.get_view())) {
     if (responders.contains(voter.node)) {
       continue;
     }

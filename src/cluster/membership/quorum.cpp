@@ -43,6 +43,14 @@ std::vector<Member> list_voters(const View& view) {
   return voters;
 }
 
+std::vector<Member> list_unsealed_voters(const View& view) {
+  std::vector<Member> voters = list_voters(view);
+  std::erase_if(voters, [&](Member voter) {
+    return voter.node != kArbitratorId && view.get_group(voter.node).is_sealed();
+  });
+  return voters;
+}
+
 const Member* find_voter(const View& view, NodeId node) {
   const Member* live =
       node == kArbitratorId ? &view.arbitrator : find_member(view.get_group(node).live, node);
@@ -82,7 +90,7 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
   if (has_all_votes(view.arbitrator) && std::ranges::all_of(list_live_nodes(view), has_all_votes)) {
     return true;
   }
-  const std::vector<Member> voters = list_voters(view);
+  const std::vector<Member> voters = list_unsealed_voters(view);
   const auto has_responded = [&](Member voter) { return responders.contains(voter.node); };
   const auto is_declared = [&](Member voter) -> bool {
     return evidence.declared_stopped[voter.node.value];

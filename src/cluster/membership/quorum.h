@@ -68,6 +68,10 @@ auto get_quorum_value(const View& view, Function get_value) {
 // Returns the arbitrator, the live nodes and the absent voters. Every witness is one of them.
 std::vector<Member> list_voters(const View& view);
 
+// Returns the voters outside sealed groups. Every quorum has a subset of these that is a quorum of
+// the view without the others, so a declaration need not name a node of a sealed group.
+std::vector<Member> list_unsealed_voters(const View& view);
+
 // Returns nullptr if no incarnation of `node` votes in `view`.
 const Member* find_voter(const View& view, NodeId node);
 

@@ -79,6 +79,18 @@ TEST(QuorumTest, GroupCanGoOfflineAndARackCanRestartWhileTheArbitratorWitnesses)
   EXPECT_FALSE(can_recover(view, 0b01'01'01'0, 0b00'00'00'1));
 }
 
+TEST(QuorumTest, VotersOfASealedGroupHelpARestartedRackAndNeedNoDeclaration) {
+  View view = make_rack_outage_view(2);
+  view.absent_voters.push_back(view.groups[0].live.front());
+  view.groups[0] = {.seal = Seal{SealState::kSealed}};
+  EXPECT_TRUE(can_recover(view, 0b00'00'1, 0b10'10'0));
+  EXPECT_FALSE(can_recover(view, 0b00'00'1, 0b10'00'0));
+  EXPECT_TRUE(can_recover(view, 0, 0b10'00'0, 0b01'00'1));
+  for (unsigned mask = 0; mask < 1U << 5; ++mask) {
+    EXPECT_FALSE(is_quorum(view, make_set(view, mask)) && is_quorum(view, make_set(view, ~mask)));
+  }
+}
+
 TEST(QuorumTest, RecoveryToleratesOneRolledBackVoter) {
   const View view = TestFacts(2, 2).get_view();
   EXPECT_TRUE(can_recover(view, 0, 0b11'11'1));
