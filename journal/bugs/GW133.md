@@ -8,4 +8,5 @@
 - **Fix:** the successor continues the count.
 - **Twins:** every `request_plan`, also for reads and for writes by key, uses that constructor. Handoffs have IDs of their own.
 - **Cost:** none.
-- **Test:** `AttemptIdTest.DelayedStepOfADependentAttemptDoesNotCountForThePlannedOne`, which aborts without the fix.
+- **Test:** `AttemptIdTest.DelayedStepOfADependentAttemptDoesNotCountForThePlannedOne`, which aborts without the fix. On real nodes, the
+  tester's script lost rows in its 115th commit without the fix, and in none of 206 with it.
