@@ -12,5 +12,8 @@
 - **Tests:** `CopyPacerTest.SenderStartsSlowlyAndReachesTheMinimumSoon` and `RateFallsBelowTheMinimumWhileRequestsQueue`.
 - **Failed attempts:** without the slow start, floors of 1/256 and 1/1024 of the minimum left 4,605 to 8,349 errors. The second also caused OPS80.
   Counting the age of an unfinished commit as latency left errors in 1 of 3 returns.
+  A first piece of 4 KiB instead of 128 KiB for each partition removes a burst of 1.5 MB, and was kept. But at 4,800 tx/s it left 3,648 to 5,940 errors in 3 of 6 returns,
+  against 4,046 to 4,859 in 2 of 6. In those runs the link stayed full for all 7 s with at most 8 lost packets in 250 ms, and in the others it
+  had 2 MB/s left. At 5,300 tx/s every return had errors.
 - **Still open:** on a busy machine, the tester of this fix (a model) saw 1,495 to 3,758 errors in 5 of 15 returns, and none in 8 with a copy
-  of 256 KiB/s. Suspected: each probe beyond the link's capacity loses packets. `test_requests_succeed_during_copy_on_slow_link` is expected to fail.
+  of 256 KiB/s. Suspected: with under a fifth of the link left beside the three logs, a queue that has formed does not drain. `test_requests_succeed_during_copy_on_slow_link` is expected to fail.

@@ -2,17 +2,15 @@
 
 - **Found by:** the core tester (a model).
 - **Symptom:** after one pause, it stays suspended until the load ends.
-- **Cause:** a required learner had to acknowledge within 90 ms, although the witnesses on the same link took up to 140 ms.
-- **Fix:** its timeout also includes three times the delay of the ack set, up to `control_timeout`. That removes one cause: the node
-  returned in 1 of 3 runs of the script.
-- **Cost:** on such a link, a learner that pauses before its admission delays commits for up to 400 ms longer.
-- **Still open:** in the other two it was never required. After a pause of 3 s it stays current through the witnesses, but the start of a
-  partition's new stream never arrives in time. Suspected: it waits behind the windows of the other partitions, whose backlog never shrinks,
-  because the learner gets the same share of the link as each witness.
-- **Attempts,** added in this order. With them the node returned in 6 of 6 runs after 300 ms, but never after 3 or 8 s. They were left out,
-  because those runs do not show which of them helps:
-  - A partition doubles its commit latency while its link is saturated and its learner acknowledges.
-  - A learner that has fetched all records waits up to 6.4 s for its stream before it fetches again.
-  - The successor of an unacknowledged stream sends no backlog before its first acknowledgement.
-- **Not tried:** one window and one throttle for all partitions of a worker.
-- **Tests:** `WitnessLogScenarioTest.LearnerMayBeAsSlowAsTheWitnesses`. The script in `tests/known_issues` is expected to fail.
+- **Causes and fixes:**
+
+  | Cause | Fix |
+  |---|---|
+  | A learner had to acknowledge within 30 to 90 ms, although the witnesses on the same link took up to 140 ms | Both of its timeouts include three times the delay of the ack set, up to `control_timeout`. Uncommitted records do not count as its backlog |
+  | Each record from a witness made the learner abandon its stream, and the primary sent each stream a window of 4 MiB | A learner's stream sends no backlog before its first acknowledgement. A current learner stops fetching for 1 s when the start of an abandoned stream arrives |
+  | TCP gave the learner 0.24 MB/s, and each witness 5.8 MB/s, so its backlog grew | `CatchUpThrottle` limits the worker's commits to a third of their rate while the link has a queue and a learner stays behind. It gives up for 10 s if the learner has not gained within 2 s |
+- **Result:** the node returns about 1 s after a pause of 300 ms, and 9 s after one of 3 or 8 s (one run each).
+- **Failed attempts:** the first fix alone: 1 return in 3 runs. The first two, and a limit that required the learner to have half of the commit rate already: no return after 3 or 8 s.
+  Doubling the commit latency instead: the same.
+- **Cost:** on such a link, commits have a third of their rate until the node has returned. A learner that pauses before its admission delays them for up to 400 ms longer.
+- **Tests:** `test_paused_node_returns_over_a_saturated_link`, `CatchUpThrottleTest` and `WitnessLogScenarioTest.LearnerMayBeAsSlowAsTheWitnesses`.

@@ -34,6 +34,8 @@ struct EpochUpdate {
   Status write_refusal;
   bool may_need_recovery = false;         // A group or the leader is silent.
   std::int64_t interval_nanoseconds = 0;  // As in EpochAnnouncement; 0 before the first one.
+  // Set by the worker: `write_refusal` only limits its log backlog. See WriteTurn.
+  bool is_refusal_for_backlog = false;
 };
 
 // What an absent or promoted replica knows about its log, in descending order of its fitness for a

@@ -75,6 +75,7 @@ void Worker::handle_message(const Message& message, TimePoint now) {
 
 void Worker::handle_epoch_update(Message message, EpochUpdate& update, TimePoint now) {
   replication_.handle_message(message, now);
+  update.is_refusal_for_backlog = update.write_refusal.is_ok();
   if (update.write_refusal.is_ok()) {
     update.write_refusal = replication_.check_log_memory();
   }

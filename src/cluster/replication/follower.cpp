@@ -84,6 +84,9 @@ void Follower::handle_message(Member sender, const Message& message, TimePoint n
   dispatch_message<StreamStart>(message, [&](const StreamStart& start) {
     if (accept_header(start.header, 1, now)) {
       handle_start(start);
+    } else if (!has_stream() && !start.copy_bytes) {
+      constexpr int kMaxStartIntervalCount = 20;
+      start_deadline_ = now + kMaxStartIntervalCount * context_.settings.retransmit_interval;
     }
   });
   dispatch_message<StreamProbe>(message,

@@ -35,6 +35,9 @@ class Follower {
   // Returns false if the context's view deposes the primary of this stream.
   [[nodiscard]] bool can_continue() const;
   [[nodiscard]] bool has_stream() const { return header_.sequence > 0; }
+  // Returns true for a time after the start of an abandoned stream has arrived. The primary then
+  // has the records, and its answer to the last request is only delayed.
+  [[nodiscard]] bool expects_start(TimePoint now) const { return now < start_deadline_; }
   // Returns true if the stream has started, and neither a copy nor a backlog of records is
   // arriving.
   [[nodiscard]] bool is_current() const {
@@ -71,6 +74,7 @@ class Follower {
   bool defers_commits_ = false;
   Lsn deferred_commit_lsn_ = 0;  // 0 if there is none.
   TimePoint next_commit_time_;
+  TimePoint start_deadline_ = TimePoint::min();
   TimePoint retransmit_time_;
   std::optional<CopyPacer::Registration> copy_;  // Set while the stream delivers a copy.
   std::uint64_t copied_bytes_ = 0;

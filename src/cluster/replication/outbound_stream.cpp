@@ -29,7 +29,9 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
   context_.send(follower_.node, start);
   if (is_copy) {
     // The first piece shows the state at `start_lsn`, so it precedes every record.
-    send_piece(context.settings.copy_piece_bytes, now);
+    // It is not paced, and all partitions send theirs at once.
+    constexpr std::size_t kMaxFirstPieceBytes = 4 * kKiB;
+    send_piece(std::min(context.settings.copy_piece_bytes, kMaxFirstPieceBytes), now);
   }
 }
 
@@ -48,6 +50,10 @@ bool OutboundStream::can_send_batch(bool is_required) const {
   const ReplicationSettings& settings = context_.settings;
   if (in_flight_.empty()) {
     return true;
+  }
+  // A learner that fetches from witnesses abandons its streams, whose backlog would fill the link.
+  if (!is_required && !has_ack_) {
+    return false;
   }
   // The uncommitted records are the writes of one round trip. A learner's window is in addition to
   // them, so that a high write rate does not use it up.
@@ -179,6 +185,7 @@ std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) 
 }
 
 std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoint now) {
+  has_ack_ = true;
   is_admissible_ = ack.is_admissible;
   accepted_bytes_per_second_ = ack.copy_bytes_per_second;
   synced_lsn_ = ack.synced_lsn ? ack.synced_lsn : synced_lsn_;
@@ -201,12 +208,16 @@ void OutboundStream::handle_link_failure(TimePoint now) {
   probe_time_ = std::min(probe_time_, now + context_.settings.retransmit_interval / 16);
 }
 
-bool OutboundStream::is_nearly_current(TimePoint now) const {
-  const LogBuffer& buffer = log_.get_buffer();
+bool OutboundStream::is_nearly_current(Duration queue_delay, TimePoint now) const {
   return is_admissible_ && !is_copying() &&
-         now < get_ack_deadline(context_.settings.learner_timeout) &&
-         acked_.lsn >= buffer.get_base().lsn &&
-         buffer.count_bytes_after(acked_.lsn) <= context_.settings.learner_window_bytes / 8;
+         now < get_ack_deadline(context_.settings.learner_timeout + queue_delay) && !is_behind();
+}
+
+bool OutboundStream::is_behind() const {
+  const LogBuffer& buffer = log_.get_buffer();
+  return acked_.lsn < buffer.get_base().lsn ||
+         buffer.count_bytes_after(acked_.lsn) > context_.settings.learner_window_bytes / 8 +
+                                                    buffer.count_bytes_after(log_.get_commit_lsn());
 }
 
 }  // namespace tessdb

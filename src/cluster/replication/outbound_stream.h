@@ -43,7 +43,11 @@ class OutboundStream {
   [[nodiscard]] Lsn get_acked_commit_lsn() const { return acked_.commit_lsn; }
   [[nodiscard]] bool is_copying() const { return cursor_ != nullptr; }
   // Returns true if requiring this follower's acknowledgements would cost about one round trip.
-  [[nodiscard]] bool is_nearly_current(TimePoint now) const;
+  // `queue_delay` is how long a batch may wait on the link.
+  [[nodiscard]] bool is_nearly_current(Duration queue_delay, TimePoint now) const;
+  // Returns true if the follower lacks more committed records than is_nearly_current allows.
+  [[nodiscard]] bool is_behind() const;
+  [[nodiscard]] std::uint64_t get_acked_bytes() const { return acked_.byte_count; }
   [[nodiscard]] Duration get_ack_delay() const { return ack_delay_; }
   // Returns when the oldest unacknowledged message will be `timeout` old, or kNever without one.
   [[nodiscard]] TimePoint get_ack_deadline(Duration timeout) const {
@@ -99,6 +103,7 @@ class OutboundStream {
   TimePoint probe_time_;
   TimePoint commit_probe_time_;
   Duration ack_delay_{};
+  bool has_ack_ = false;
   bool is_admissible_ = false;
   std::optional<Lsn> backfill_lsn_ = std::numeric_limits<Lsn>::max();
 };

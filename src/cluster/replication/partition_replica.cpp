@@ -447,8 +447,11 @@ TimePoint PartitionReplica::poll_role(TimePoint now) {
     return follower_->poll(now);
   }
   update_fetcher(now);
+  // Each fetched record restarts the stream, so on a slow link no start would arrive in time.
+  const bool awaits_primary =
+      follower_ && follower_->expects_start(now) && get_log_state() == LogState::kCurrent;
   const bool needs_witnesses =
-      fetcher_ && !(get_group().is_sealed() && (is_at_seal() || seal_fetcher_.has_source()));
+      fetcher_ && !awaits_primary && !(get_group().is_sealed() && (is_at_seal() || seal_fetcher_.has_source()));
   return std::min({needs_witnesses ? fetcher_->poll(now) : kNever, seal_fetcher_.poll(now),
                    follower_ ? follower_->poll(now) : kNever});
 }

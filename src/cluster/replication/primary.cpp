@@ -40,6 +40,7 @@ void Primary::start_term() {
   required_learners_.clear();
   last_started_streams_.clear();
   needs_new_term_ = false;
+  commit_resume_time_.reset();
   get_switch_gate().start_term();
   term_start_lsn_ = append_record(RecordType::kTermStart, {}).lsn;
   for (const Member follower : required_followers_) {
@@ -207,6 +208,7 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
     reject_stream(sender, ack.header.stream);
     return;
   }
+  const std::uint64_t previous_bytes = stream->get_acked_bytes();
   const std::optional<Duration> delay = stream->handle_ack(ack, now);
   if (!delay && !may_have_witness_gap_) {
     return;
@@ -214,6 +216,11 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
   if (delay &&
       (contains_member(group_.live, sender) || contains_member(group_.witnesses, sender))) {
     context_.record_ack_delay(sender.node, *delay, now);
+    context_.catch_up_throttle.record_ack_delay(*delay);
+  } else if (is_rejoining(sender)) {
+    context_.catch_up_throttle.record_learner_ack(
+        stream->get_acked_bytes() - previous_bytes,
+        !is_required(sender) && !context_.is_held(sender.node) && stream->is_behind(), now);
   }
   advance_commit(now);
 }
@@ -260,7 +267,7 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
       !group_.witnesses.empty() && stream.get_synced_lsn() < log_.get_buffer().get_base().lsn;
   if (is_required(learner) || is_witness(learner) || context_.is_held(learner.node) ||
       group_.is_promoting || !has_term_started || stream.get_acked_lsn() < term_start_lsn_ ||
-      !stream.is_nearly_current(now) || needs_witness_log ||
+      !stream.is_nearly_current(estimate_queue_delay(now), now) || needs_witness_log ||
       (context_.get_copy_kind(partition_, learner.node) == CopyKind::kMove &&
        !can_finish_move(now))) {
     return;
@@ -277,17 +284,41 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
        base_timeout + std::min(4 * stream.get_ack_delay(), 2 * base_timeout)});
 }
 
-Duration Primary::estimate_queue_delay(TimePoint now) const {
+bool Primary::is_rejoining(Member follower) const {
+  return !is_in_ack_set(follower) &&
+         context_.get_copy_kind(partition_, follower.node) == CopyKind::kRejoin;
+}
+
+Duration Primary::get_ack_set_delay() const {
   Duration delay{};
   for (const auto& stream : streams_) {
-    if (const Member follower = stream->get_follower();
-        contains_member(group_.live, follower) || is_witness(follower)) {
-      // The last delay is outdated if a batch has already waited longer.
-      const TimePoint oldest_send_time = std::min(stream->get_ack_deadline({}), now);
-      delay = std::max({delay, stream->get_ack_delay(), now - oldest_send_time});
+    if (is_in_ack_set(stream->get_follower())) {
+      delay = std::max(delay, stream->get_ack_delay());
+    }
+  }
+  return delay;
+}
+
+Duration Primary::estimate_queue_delay(TimePoint now) const {
+  Duration delay = get_ack_set_delay();
+  for (const auto& stream : streams_) {
+    if (const TimePoint send_time = stream->get_ack_deadline({});
+        send_time < now && is_in_ack_set(stream->get_follower())) {
+      delay = std::max(delay, now - send_time);
     }
   }
   return std::min(3 * delay, context_.actor.config.membership.control_timeout);
+}
+
+void Primary::throttle_commits(Lsn commit_lsn, TimePoint now) {
+  const auto learner_count = std::ranges::count_if(
+      streams_, [&](const auto& stream) { return is_rejoining(stream->get_follower()); });
+  if (learner_count > 0 && commit_lsn > log_.get_commit_lsn()) {
+    const std::size_t byte_count =
+        count_uncommitted_bytes() - log_.get_buffer().count_bytes_after(commit_lsn);
+    commit_resume_time_ = context_.catch_up_throttle.record_commit(byte_count * learner_count,
+                                                                   get_ack_set_delay(), now);
+  }
 }
 
 TimePoint Primary::check_required_learners(TimePoint now) {
@@ -331,6 +362,9 @@ TimePoint Primary::poll(bool is_steady, TimePoint now) {
   }
   // Without followers the batch commits here, and its results are released by the next poll.
   TimePoint deadline = required_followers_.empty() && advance_commit(now) ? now : kNever;
+  if (commit_resume_time_) [[unlikely]] {
+    deadline = std::min(deadline, advance_commit(now) ? now : commit_resume_time_.value_or(kNever));
+  }
   if (is_steady) [[likely]] {
     for (const auto& stream : streams_) {
       deadline =
@@ -363,6 +397,12 @@ void Primary::remove_stale_streams(TimePoint now) {
 }
 
 bool Primary::advance_commit(TimePoint now) {
+  if (commit_resume_time_) [[unlikely]] {
+    if (now < *commit_resume_time_) {
+      return false;
+    }
+    commit_resume_time_.reset();
+  }
   if (context_.split_guard.awaits_other_ack_sets() || awaits_backfill()) [[unlikely]] {
     return false;
   }
@@ -382,6 +422,9 @@ bool Primary::advance_commit(TimePoint now) {
     }
     commit_lsn = std::min(commit_lsn, stream->get_acked_lsn());
     barrier = std::min(barrier, stream->get_acked_barrier());
+  }
+  if (streams_.size() >= group_.live.size() + group_.witnesses.size()) [[unlikely]] {
+    throttle_commits(commit_lsn, now);
   }
   log_.advance_commit(commit_lsn);
   may_have_witness_gap_ &= commit_lsn < term_start_lsn_;

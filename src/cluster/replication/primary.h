@@ -107,6 +107,13 @@ class Primary final : public PrimaryLog {
   // move, the preferred primary's return, a drain or a retirement.
   [[nodiscard]] bool is_switch_planned() const;
   void require_if_current(const OutboundStream& stream, TimePoint now);
+  [[nodiscard]] bool is_in_ack_set(Member follower) const {
+    return contains_member(group_.live, follower) || is_witness(follower);
+  }
+  [[nodiscard]] bool is_rejoining(Member follower) const;
+  [[nodiscard]] Duration get_ack_set_delay() const;
+  // Sets `commit_resume_time_`. Call it before the commit LSN advances to `commit_lsn`.
+  void throttle_commits(Lsn commit_lsn, TimePoint now);
   // Returns how long a batch may wait on the link, judging by the ack set.
   [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
   TimePoint check_required_learners(TimePoint now);
@@ -139,6 +146,7 @@ class Primary final : public PrimaryLog {
   Barrier confirmed_barrier_ = 0;
   bool is_barrier_requested_ = false;
   std::vector<CommitLimit> commit_limits_;  // Oldest first.
+  std::optional<TimePoint> commit_resume_time_;  // See CatchUpThrottle.
   RelayId relay_ = kNoRelay + 1;
 
   Barrier sampled_barrier_ = 0;  // The barrier whose latency is being measured; 0 if none.

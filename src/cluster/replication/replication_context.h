@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "cluster/replication/catch_up_throttle.h"
 #include "cluster/replication/copy_pacer.h"
 #include "cluster/replication/messages.h"
 #include "cluster/replication/split_guard.h"
@@ -42,6 +43,7 @@ struct ReplicationContext {
   std::size_t node_partition_count = 1;
   std::vector<TimePoint> poll_times;  // When each replica must be polled, indexed by PartitionId.
   CopyPacer copy_pacer{settings, actor.get_worker_count()};
+  CatchUpThrottle catch_up_throttle;
   SplitGuard split_guard{actor};
   Metric& witness_overflow_counter = actor.metrics.get_counter(
       "witness_log_overflows_total", "Times that a witness dropped the oldest records of a log");

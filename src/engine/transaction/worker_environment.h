@@ -18,6 +18,7 @@
 #include "engine/transaction/program_registry.h"
 #include "engine/transaction/scan_fence.h"
 #include "engine/transaction/transaction_metrics.h"
+#include "engine/transaction/write_turn.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
 
@@ -53,6 +54,10 @@ struct WorkerEnvironment {
   // Precondition: has_view().
   [[nodiscard]] Endpoint get_primary_endpoint(PartitionId partition) const {
     return get_partition_endpoint(topology, partition, view.get_primary(partition));
+  }
+  // Returns false if `epochs.write_refusal` applies to the multi-partition write of `age`.
+  bool admit_remote_write(const TransactionAge& age) {
+    return write_turn.admit_write(epochs, age, now.time_since_epoch() / 1us + age_clock_offset_microseconds);
   }
   // Precondition: has_view().
   [[nodiscard]] bool is_offline(PartitionId partition) const {
@@ -135,6 +140,7 @@ struct WorkerEnvironment {
   KeySampler key_sampler;
   std::optional<std::chrono::microseconds> cluster_time_offset;  // Of the last ClusterTimeUpdate.
   std::int64_t age_clock_offset_microseconds = 0;                // Likewise.
+  WriteTurn write_turn;
   Status serving_status;  // An error while the node refuses all requests.
 };
 

@@ -25,7 +25,7 @@ bool DelegatedWrite::raise_budget() {
 }
 
 bool DelegatedWrite::run_stage() {
-  if (!environment_.epochs.write_refusal.is_ok()) {
+  if (!environment_.admit_remote_write(get_age())) {
     refuse(RefusalReason::kNotServing, environment_.epochs.write_refusal);
     return false;
   }

@@ -92,8 +92,8 @@ void Participant::handle_step(const StepRequest& step) {
   }
   if (step.kind == StepKind::kProbe) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
-  } else if (const Status& refusal = primary_.environment.epochs.write_refusal;
-             step.kind == StepKind::kPrepare && !refusal.is_ok()) {
+  } else if (step.kind == StepKind::kPrepare && !primary_.environment.admit_remote_write(step.age)) {
+    const Status& refusal = primary_.environment.epochs.write_refusal;
     primary_.environment.context.transport.send(step.coordinator,
                                                 Vote{.id = step.id,
                                                      .step_kind = step.kind,

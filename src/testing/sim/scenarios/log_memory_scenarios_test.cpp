@@ -62,5 +62,20 @@ TEST_P(LogMemoryScenarioTest, WitnessesDelayCommitsInsteadOfDroppingRecordsDurin
   expect_promotion_without_recovery();
 }
 
+TEST_P(LogMemoryScenarioTest, WriteOfAllKeysCommitsWhileTheLoadKeepsTheMemoryFull) {
+  options_.shape.group_count = 6;
+  options_.workload.key_count = 256;
+  options_.config.replication.catch_up_log_bytes = 2 * kKiB;
+  options_.config.replication.uncommitted_log_bytes = 2 * kKiB;
+  start_cluster();
+  cluster_->set_load(1500);
+  run_for(500ms);
+  for (int index = 0; index < 3; ++index) {
+    const Status status = cluster_->write_all_keys();
+    ASSERT_TRUE(status.is_ok()) << status.get_message();
+  }
+  cluster_->set_load(0);
+}
+
 }  // namespace
 }  // namespace tessdb::sim

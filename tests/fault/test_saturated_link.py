@@ -1,0 +1,85 @@
+"""A node returns while writes without think time saturate the link of its peer."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import itertools
+import os
+import signal
+import threading
+import time
+
+import psycopg
+import pytest
+
+from harness.programs import IS_SANITIZED, run_program
+from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
+
+CLONE_NEWNET = 0x40000000
+UPSERT = ("INSERT INTO filler VALUES (%s, %s) "
+          "ON CONFLICT (id) DO UPDATE SET payload = excluded.payload")
+# Keeps a busy host from suspending healthy nodes.
+SETTINGS = {"membership.min_suspicion_timeout": "150ms", "membership.slow_node_delay": "100ms",
+            "transaction.memory_limit_bytes": "2GiB"}
+
+
+def enter_router_namespace(cluster):
+    """Move this thread and its later threads to the namespace that reaches every process."""
+    with open(f"/proc/{cluster.network.get_command_prefix(None)[-1]}/ns/net") as namespace:
+        assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
+    run_program(["ip", "link", "set", "lo", "up"])
+
+
+def count_commits(cluster, node_ids):
+    return sum(node["metrics"].get('transactions_total{result="committed"}', 0)
+               for node in cluster.get_status("--metrics")["nodes"] if node["id"] in node_ids)
+
+
+def list_row_ids(cluster, connection, node_ids, row_count):
+    def is_committed_by_nodes(row_id):
+        previous_count = count_commits(cluster, node_ids)
+        connection.execute(UPSERT, (row_id, ""))
+        return count_commits(cluster, node_ids) > previous_count
+
+    return list(itertools.islice(filter(is_committed_by_nodes, itertools.count()), row_count))
+
+
+def overwrite_row(server, row_id, stop_event):
+    with psycopg.connect(server.get_connection_string(), autocommit=True) as connection:
+        while not stop_event.is_set():
+            with contextlib.suppress(psycopg.Error):
+                connection.execute(UPSERT, (row_id, os.urandom(10_000).hex()))
+
+
+def pause_node_under_load(cluster, pause_seconds):
+    enter_router_namespace(cluster)
+    stop_event = threading.Event()
+    with open_gateway(cluster, 1) as server, concurrent.futures.ThreadPoolExecutor(32) as executor:
+        with psycopg.connect(server.get_connection_string(), autocommit=True) as connection:
+            connection.execute("CREATE TABLE filler (id bigint PRIMARY KEY, payload text)")
+            row_ids = list_row_ids(cluster, connection, cluster.groups[0], 8)
+        for node_id in cluster.node_ids:
+            run_program([*cluster.network.get_command_prefix(node_id), "tc", "qdisc", "add", "dev",
+                         *"uplink root tbf rate 100mbit burst 256kb latency 20ms".split()])
+        try:
+            for index in range(32):
+                executor.submit(overwrite_row, server, row_ids[index % 8], stop_event)
+            time.sleep(2)
+            cluster.send_signal(signal.SIGSTOP, 1)
+            time.sleep(pause_seconds)
+            cluster.send_signal(signal.SIGCONT, 1)
+            time.sleep(1)
+            wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "live",
+                       "the return of node 1", timeout_seconds=20)
+        finally:
+            stop_event.set()
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="the load must saturate the link")
+@pytest.mark.parametrize("pause_seconds", [0.3, 3])
+def test_paused_node_returns_over_a_saturated_link(start_cluster, pause_seconds):
+    cluster = start_cluster(node_count=4, partitionable=True, settings=SETTINGS)
+    cluster.wait_until_healthy()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:  # Its thread changes its namespace.
+        executor.submit(pause_node_under_load, cluster, pause_seconds).result()
