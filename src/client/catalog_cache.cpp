@@ -14,7 +14,7 @@ void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callb
 Status CatalogCache::install_catalog(const CatalogReply& reply) {
   context_.observe_epoch(reply.epoch);
   // After a schema change, every partition sends the same catalog.
-  if (revision_ != 0 && !may_be_discarded(fetch_epoch_) &&
+  if (revision_ != 0 &&
       std::pair(reply.epoch.generation, peek_catalog_version(reply.catalog.bytes)) <=
           std::pair(fetch_epoch_.generation, catalog_.get_version())) {
     return {};

@@ -17,8 +17,7 @@ class CatalogCache {
   // Returns false until the catalog is fetched in the current generation. A cluster recovery can
   // undo schema changes, after which the same version denotes another catalog.
   [[nodiscard]] bool is_valid() const {
-    return revision_ != 0 && fetch_epoch_.generation >= context_.latest_epoch.generation &&
-           !may_be_discarded(fetch_epoch_);
+    return revision_ != 0 && fetch_epoch_.generation >= context_.latest_epoch.generation;
   }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   // Increases whenever the catalog is replaced.
@@ -32,9 +31,6 @@ class CatalogCache {
   void wait_for_refresh(Request& request);
 
  private:
-  [[nodiscard]] bool may_be_discarded(Epoch epoch) const {
-    return context_.last_discarded_epoch != Epoch{} && epoch <= context_.last_discarded_epoch;
-  }
   void fetch_for_waiters(TargetPartition partition);
   void resume_waiters(TargetPartition partition, const std::vector<RequestId>& waiters,
                       const Status& status);

@@ -42,12 +42,11 @@ struct ClientContext {
   const ClientOptions options;
   std::mt19937_64 random;
   TimePoint now{};
-  ClusterId cluster_id{};        // Of the view.
-  Epoch last_discarded_epoch{};  // Likewise.
-  Epoch latest_epoch{};          // The highest that any node has reported.
-  Epoch last_seen_epoch{};       // The highest of any transaction's result.
-  Epoch durable_epoch{};         // The highest that any node has reported durable.
-  Status closing_error{};        // If it is an error, every call fails with it.
+  ClusterId cluster_id{};   // Of the view.
+  Epoch latest_epoch{};     // The highest that any node has reported.
+  Epoch last_seen_epoch{};  // The highest of any transaction's result.
+  Epoch durable_epoch{};    // The highest that any node has reported durable.
+  Status closing_error{};   // If it is an error, every call fails with it.
 };
 
 inline Status make_link_error(LinkFailure failure, std::string reason) {

@@ -32,7 +32,7 @@ void EpochWatcher::handle_notification(const EpochNotification& notification) {
       continue;
     }
     Answer answer{context_.durable_epoch, EpochStatus::kPending};
-    if (is_epoch_discarded(*view, waiter.epoch)) {
+    if (is_epoch_lost(view->restart_epochs, waiter.epoch)) {
       answer.status = EpochStatus::kLost;
     } else if (waiter.epoch <= context_.durable_epoch) {
       answer.status = EpochStatus::kDurable;

@@ -80,7 +80,6 @@ bool ViewTracker::install_view(View view) {
   }
   update_takeover_deadlines(view);
   context_.cluster_id = view.cluster_id;
-  context_.last_discarded_epoch = get_last_discarded_epoch(view);
   view_ = std::move(view);
   if (have_members_changed) {
     update_sources();

@@ -283,19 +283,6 @@ bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch) {
          epoch > restart_epochs[epoch.generation - 1];
 }
 
-Epoch get_last_discarded_epoch(const View& view) {
-  return view.discarded_epochs.empty() ? Epoch{} : view.discarded_epochs.back().end;
-}
-
-bool is_epoch_discarded(const View& view, Epoch epoch) {
-  return is_epoch_lost(view.restart_epochs, epoch) ||
-         std::ranges::any_of(view.discarded_epochs, [&](const Outage& range) {
-           return epoch.generation > range.end.generation
-                      ? epoch.generation - range.end.generation <= kMaxDiscardedGenerationCount
-                      : range.first <= epoch && epoch < range.end;
-         });
-}
-
 bool have_histories_diverged(const std::vector<ViewNumber>& first,
                              const std::vector<ViewNumber>& second) {
   const auto [first_end, second_end] = std::ranges::mismatch(first, second);

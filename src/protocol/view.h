@@ -138,11 +138,14 @@ struct View {
   std::vector<Member> former_replicas;
   // The views at which a declaration replaced a quorum of the voters, oldest first.
   std::vector<ViewNumber> declaration_views;
-  // The epochs that such voters may have used in a generation that continued. No partition enters
-  // `end` either, but it is the first to become durable afterwards.
-  std::vector<Outage> discarded_epochs;
-  // Until the next such range is known, no process serves and no partition follows announcements.
+  // Set from such a declaration until the end of the generation. No process serves meanwhile.
   bool is_discarding_epochs = false;
+  // Once known: the epoch at which that generation ends. Partitions enter only the next one.
+  std::optional<Epoch> last_kept_epoch;
+  // The nodes that were not live at the last such end, and the generation that followed. Their
+  // disks may have another history in the earlier generations, also for epochs that were kept.
+  std::vector<NodeId> diverged_disks;
+  std::uint32_t diverged_disks_generation = 0;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -227,12 +230,6 @@ Status check_compatibility(const View& view, NodeId self);
 
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);
-
-// Returns the last `end` of View::discarded_epochs, or the zero epoch.
-Epoch get_last_discarded_epoch(const View& view);
-
-// Returns true if a cluster recovery or a declaration discarded `epoch`.
-bool is_epoch_discarded(const View& view, Epoch epoch);
 
 // Returns true if each of two View::declaration_views has a declaration that the other lacks.
 bool have_histories_diverged(const std::vector<ViewNumber>& first,

@@ -3,8 +3,11 @@
 import pytest
 
 from harness.cluster import ARBITRATOR
+from harness.programs import run_program
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
+
+INSERT_ITEM = "INSERT INTO item (amount) VALUES (0) RETURNING id"
 
 
 def declare_stopped(cluster, nodes):
@@ -12,6 +15,20 @@ def declare_stopped(cluster, nodes):
     wait_until(lambda: cluster.run_command("cluster", "declare-stopped", "--node", nodes, "--yes",
                                            check=False).returncode == 0, "the declaration")
     cluster.wait_until_live()
+
+
+def isolate_second_rack(cluster):
+    cluster.network.split([ARBITRATOR, 1, 3], [2, 4])
+    for node_id in (2, 4):
+        cluster.wait_until_suspended(node_id)
+    cluster.wait_for_durable_epochs(5)
+
+
+def fail_over_to_second_rack(cluster):
+    cluster.wait_for_durable_epochs(5)
+    cluster.pause_and_kill_nodes(ARBITRATOR, 1, 3)
+    cluster.network.heal()
+    declare_stopped(cluster, "0,1,3")
 
 
 def insert_durably(cluster, server, values):
@@ -40,7 +57,7 @@ def test_declaration_that_continues_from_memory(start_cluster, survivors, others
         cluster.pause_and_kill_nodes(ARBITRATOR, *others)
         declare_stopped(cluster, ",".join(map(str, [ARBITRATOR, *others])))
 
-        assert cluster.get_status()["generation"] == 1
+        assert cluster.get_status()["generation"] > 100
         assert cluster.run_command("epoch", lost_epoch).stdout == "lost\n"
         assert cluster.run_command("epoch", kept_epoch).stdout == "durable\n"
         server.run_psql("ALTER TABLE item ADD name text")
@@ -80,3 +97,62 @@ def test_history_of_an_earlier_opposite_declaration_does_not_return(start_cluste
         cluster.start_nodes(1)
         cluster.wait_until_live()
         assert server.run_psql("SELECT id FROM item ORDER BY id") == "0\n2"
+
+
+def test_running_gateway_does_not_mix_the_histories(start_cluster):
+    cluster = start_cluster(node_count=4, partitionable=True)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE item (id serial PRIMARY KEY, amount int)")
+        insert_durably(cluster, server, "DEFAULT, 0")
+        isolate_second_rack(cluster)
+        server.run_psql("UPDATE item SET amount = 1")
+        lost_id = int(server.run_psql(INSERT_ITEM).split()[0])
+        fail_over_to_second_rack(cluster)
+        assert server.run_psql("SELECT amount FROM item") == "0"
+        assert int(server.run_psql(INSERT_ITEM).split()[0]) > lost_id
+        cluster.start_nodes(ARBITRATOR, 1, 3)
+        cluster.wait_until_healthy()
+
+
+def test_restart_does_not_return_to_a_discarded_generation(start_cluster):
+    cluster = start_cluster(node_count=4, partitionable=True)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
+        insert_durably(cluster, server, "1")
+        isolate_second_rack(cluster)
+        run_program(cluster.make_command("cluster", "stop", "--timeout", 5, host=1), check=False)
+        for node_id in (ARBITRATOR, 1, 3):
+            cluster.wait_for_exit(node_id)
+        cluster.start_nodes(ARBITRATOR, 1, 3)
+        cluster.wait_for_status(lambda status: status["generation"] == 2 and status["serving"],
+                                "generation 2")
+        insert_durably(cluster, server, "2")
+        fail_over_to_second_rack(cluster)
+        insert_durably(cluster, server, "3")
+        cluster.pause_and_kill_nodes(2, 4)
+        cluster.start_nodes(*cluster.process_ids)
+        cluster.wait_until_healthy()
+        assert server.run_psql("SELECT id FROM item ORDER BY id") == "1\n3"
+
+
+def test_rack_with_a_higher_view_does_not_replace_a_later_declaration(start_cluster):
+    cluster = start_cluster(node_count=4)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
+        insert_durably(cluster, server, "1")
+    cluster.pause_and_kill_nodes(*cluster.process_ids)
+    cluster.start_nodes(2, 4)
+    declare_stopped(cluster, "0,1,3")
+    cluster.wait_for_durable_epochs(5)
+    cluster.pause_and_kill_nodes(2, 4)
+    cluster.start_nodes(ARBITRATOR, 1, 3)
+    wait_until(lambda: (cluster.get_status()["blocked"] or {}).get("command"), "the advice")
+    declare_stopped(cluster, "2,4")
+    with open_gateway(cluster, thread_count=1) as server:
+        insert_durably(cluster, server, "2")
+        cluster.start_nodes(2, 4)
+        assert cluster.wait_for_exit(2) != 0 and cluster.wait_for_exit(4) != 0
+        assert server.run_psql("SELECT id FROM item ORDER BY id") == "1\n2"

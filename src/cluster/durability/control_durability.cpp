@@ -99,8 +99,9 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
   for (const GroupView& group : view_.groups) {
     advance_announced_epoch(group.seal ? group.seal->epoch : Epoch{});
   }
-  const Epoch last_discarded = get_last_discarded_epoch(view_);
-  advance_announced_epoch({last_discarded.generation, last_discarded.number + 1});
+  if (const std::optional<Epoch>& last = view_.last_kept_epoch) {
+    advance_announced_epoch({last->generation, last->number + 1});
+  }
   if (view_.leader != context_.self.node) {
     leader_.reset();
   } else if (leader_) {
@@ -342,8 +343,7 @@ void ControlDurability::update_log_limit() {
 
 void ControlDurability::update_workers(TimePoint now) {
   const Epoch durable =
-      std::max({known_.durable, get_last_discarded_epoch(view_),
-                Epoch{view_.get_generation(), get_epoch_offset(view_.cluster_id)}});
+      std::max(known_.durable, Epoch{view_.get_generation(), get_epoch_offset(view_.cluster_id)});
   const Duration lag = settings_.epoch_interval *
                        static_cast<std::int64_t>(known_.announced.number - durable.number);
 

@@ -7,8 +7,15 @@
 
 namespace tessdb {
 
-// For a declaration that needs no cluster recovery. One view stops the epochs, and the next one,
-// which knows the last epoch that any partition has entered, discards those after it.
+// For a declaration after which every group still has its memory. One view stops the service and
+// the epochs. The next one names the last epoch that any partition has entered, which the disks
+// then sync. A cluster recovery to that epoch ends the generation.
 void plan_discarded_epochs(ViewDraft& draft);
+
+// Returns true if that cluster recovery can start without losing anything in memory.
+bool is_kept_epoch_synced(const ClusterFacts& facts);
+
+// Records in `next`, the successor of the view of `facts`, which declarations it depends on.
+void record_declaration(const ClusterFacts& facts, View& next);
 
 }  // namespace tessdb

@@ -18,6 +18,20 @@ bool are_earlier_seals_obsolete(const View& view, Epoch durable) {
          std::ranges::none_of(view.groups, needs_earlier_seals);
 }
 
+KeptEpochState find_kept_epoch_state(const std::optional<DiskSummary>& disk, Epoch kept) {
+  if (!disk) {
+    return KeptEpochState::kPending;
+  }
+  if (disk->can_restore(kept)) {
+    return KeptEpochState::kRestorable;
+  }
+  const auto is_later = [&](const EpochRange& range) {
+    return range.first > kept && range.first.generation == kept.generation;
+  };
+  return std::ranges::any_of(disk->restorable, is_later) ? KeptEpochState::kPassed
+                                                         : KeptEpochState::kPending;
+}
+
 void describe_disk_faults(const ControlDurability& durability, NodeStatus& status) {
   if (durability.has_unhealthy_disk(status.process.node)) {
     status.reason = "the disk is full, fails or lags";
@@ -143,6 +157,10 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   report.blocks_durable_epoch =
       report.has_bad_disk &&
       now - durable_epoch_time_ > context_.config.durability.max_durable_lag * 4 / 5;
+  if (view.last_kept_epoch) {
+    report.kept_epoch_state =
+        find_kept_epoch_state(durability_.get_disk_summary(), *view.last_kept_epoch);
+  }
   durability_.report_copies(view, report.placement, now);
   if (is_fencing_ && workers_.is_fenced(view.number)) {
     report.fenced_disk = durability_.get_disk_summary();

@@ -431,7 +431,7 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
     return "the process has no evidence of a quorum";
   }
   if (get_view()->is_discarding_epochs) {
-    return "the declaration takes effect once every group has started or is offline";
+    return "the declaration takes effect once every group has synced its memory or is offline";
   }
   return ack_set_contact_time_ < now - context_.config.membership.get_quorum_timeout()
              ? "a replica or witness of the node's group is unreachable and cannot be replaced"

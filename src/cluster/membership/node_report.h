@@ -40,6 +40,9 @@ struct Blocker {
   friend bool operator==(const Blocker&, const Blocker&) = default;
 };
 
+// Whether a disk restores View::last_kept_epoch: not yet, now, or only later epochs.
+enum class KeptEpochState : std::uint8_t { kPending, kRestorable, kPassed };
+
 // Everything that a proposer needs to know about one process.
 struct NodeReport {
   static constexpr bool kIsExtensible = true;
@@ -82,6 +85,7 @@ struct NodeReport {
       false;  // The listed voter ended with a cluster stop, and saved this state.
   // Some group has earlier seals, and the epoch of each such group's current seal is durable.
   bool are_earlier_seals_obsolete = false;
+  KeptEpochState kept_epoch_state = KeptEpochState::kPending;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

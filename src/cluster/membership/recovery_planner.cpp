@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/history_planner.h"
 #include "cluster/membership/placement_planner.h"
 #include "cluster/membership/view_planner.h"
 #include "cluster/membership/witness_planner.h"
@@ -63,14 +64,16 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
   }
 }
 
+bool is_listed_as_live(const View& view, NodeId node) {
+  return find_member(view.get_group(node).live, node) != nullptr;
+}
+
 // Marks every epoch above `restart_epoch` as lost, also in the generations of discarded views.
 void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts) {
-  const bool skips_generations = std::exchange(view.is_discarding_epochs, false) ||
-                                 facts.may_discard_views() ||
-                                 get_last_discarded_epoch(view).generation == view.get_generation();
-  if (facts.may_discard_views()) {
-    view.declaration_views.push_back(view.number);
-  }
+  const bool was_discarding = std::exchange(view.is_discarding_epochs, false);
+  const bool skips_generations = was_discarding || facts.may_discard_views();
+  view.last_kept_epoch.reset();
+  record_declaration(facts, view);
   for (Epoch& last_epoch : view.restart_epochs) {
     last_epoch = std::min(last_epoch, restart_epoch);
   }
@@ -78,6 +81,22 @@ void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts)
       view.restart_epochs.end(),
       1 + (skips_generations ? facts.get_skip_factor() * kMaxDiscardedGenerationCount : 0),
       restart_epoch);
+  if (was_discarding) {
+    view.diverged_disks = view.topology.list_members();
+    std::erase_if(view.diverged_disks, [&](NodeId node) { return is_listed_as_live(view, node); });
+    view.diverged_disks_generation = view.get_generation();
+  }
+}
+
+// Removes what the disk of `node` may have from the history that a declaration has discarded.
+void remove_diverged_epochs(const View& view, NodeId node, DiskSummary& summary) {
+  if (view.is_discarding_epochs && !is_listed_as_live(view, node)) {
+    summary = {};
+  } else if (std::ranges::count(view.diverged_disks, node) > 0) {
+    std::erase_if(summary.restorable, [&](const EpochRange& range) {
+      return range.last.generation < view.diverged_disks_generation;
+    });
+  }
 }
 
 DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
@@ -87,6 +106,7 @@ DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
     if (facts.get_view().topology.is_member(process.node) &&
         report.view == facts.get_view().number && report.fenced_disk) {
       DiskSummary& summary = summaries[process.node] = *report.fenced_disk;
+      remove_diverged_epochs(facts.get_view(), process.node, summary);
       // A new disk soon has a valid watermark, but not the one that the node has confirmed.
       if (report.has_replaced_disk && summary.watermark_state == WatermarkState::kValid) {
         summary.watermark_state = WatermarkState::kAbsent;
@@ -269,11 +289,18 @@ bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summ
 std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
                                                 const DiskSummaries& summaries) {
   const View& view = facts.get_view();
+  const std::optional<Epoch>& kept = view.last_kept_epoch;
+  if (kept && list_uncovered_groups(facts, summaries, *kept).empty()) {
+    return *kept;
+  }
   if (!is_durable_epoch_known(facts, summaries)) {
     return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
                    list_missing_watermarks(view.topology, summaries), /*allows_declaration=*/true};
   }
   const Epoch restart_epoch = choose_restart_epoch(view, summaries);
+  if (view.is_discarding_epochs) {  // The arbitrator's watermark may be of the other history.
+    return std::min(restart_epoch, kept.value_or(restart_epoch));
+  }
   const NodeReport* report = facts.get_node(kArbitratorId).report;
   if (report == nullptr || is_live_node_declared(facts) ||
       (!has_one_unsealed_group(view) && covers_durable_epoch(view, summaries))) {
@@ -328,7 +355,8 @@ bool are_all_disks_reported(const ClusterFacts& facts) {
   return collect_fenced_disks(facts).size() == facts.get_view().topology.list_members().size();
 }
 
-std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group) {
+std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts,
+                                              std::optional<GroupId> lost_group) {
   const View& view = facts.get_view();
   const DiskSummaries summaries = collect_fenced_disks(facts);
   if (!is_generation_fenced(facts, summaries)) {
@@ -377,7 +405,8 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
     restart_epoch = *fallback;
   }
   for (const Member process : facts.get_processes()) {
-    if (restart_epoch < facts.find_report(process)->min_restart_epoch) {
+    if (restart_epoch < facts.find_report(process)->min_restart_epoch &&
+        restart_epoch != view.last_kept_epoch) {
       return Blocker{fmt::format(
           "cluster recovery to epoch {} waits for the operator's confirmation", restart_epoch)};
     }
@@ -394,8 +423,9 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId
   plan_recovery_witnesses(facts, next);
   update_descriptions(facts, next);
   return Proposal{std::move(next),
-                  fmt::format("cluster recovery to epoch {}, because group {} lost its memory",
-                              restart_epoch, lost_group)};
+                  fmt::format("cluster recovery to epoch {}, because {}", restart_epoch,
+                              lost_group ? fmt::format("group {} lost its memory", *lost_group)
+                                         : "a declaration discards the later epochs")};
 }
 
 }  // namespace tessdb

@@ -20,7 +20,8 @@ std::optional<GroupId> find_lost_group(const ClusterFacts& facts);
 bool are_all_disks_reported(const ClusterFacts& facts);
 
 // Returns the view that starts the next generation from the disks of the fenced nodes, or what that
-// view still needs.
-std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts, GroupId lost_group);
+// view still needs. There is no `lost_group` if a declaration ends the generation.
+std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts,
+                                              std::optional<GroupId> lost_group);
 
 }  // namespace tessdb

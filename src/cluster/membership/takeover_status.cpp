@@ -48,6 +48,10 @@ std::optional<bool> can_replica_take_over(const View& view, NodeId node,
   if (is_log_usable.has_value()) {
     return is_log_usable;
   }
+  if (std::ranges::count(view.lost_nodes, node) > 0 &&
+      std::ranges::count(view.diverged_disks, node) > 0) {
+    return false;
+  }
   // The former witnesses may have the records that the current ones lack.
   return is_log_complete == true || group.former_witnesses.empty() ? is_log_complete : std::nullopt;
 }

@@ -4,6 +4,7 @@
 
 #include "cluster/membership/connected_set.h"
 #include "cluster/membership/diagnostics.h"
+#include "cluster/membership/history_planner.h"
 #include "cluster/membership/recovery_planner.h"
 #include "cluster/membership/view_planner.h"
 
@@ -168,7 +169,7 @@ void ViewChanger::update_reachability(const ClusterFacts& facts, TimePoint now) 
 
 std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
   const std::optional<GroupId> lost_group = find_lost_group(facts);
-  if (!lost_group) {
+  if (!lost_group && !is_kept_epoch_synced(facts)) {
     blocker_ = describe_unavailable_groups(facts);
     return plan_view(facts);
   }
@@ -177,7 +178,7 @@ std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
     return std::nullopt;
   }
   needs_cluster_recovery_ = true;
-  std::variant<Proposal, Blocker> plan = plan_recovery(facts, *lost_group);
+  std::variant<Proposal, Blocker> plan = plan_recovery(facts, lost_group);
   if (Blocker* blocker = std::get_if<Blocker>(&plan)) {
     blocker_ = std::move(*blocker);
     return std::nullopt;
@@ -198,8 +199,14 @@ TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
     return are_only_stopped_nodes_absent(facts) ? turn + delay
                                                 : std::max(turn + delay, settled_at_);
   }
+  const auto is_fenced = [&](Member member) {
+    const NodeReport* report = facts.find_report(member);
+    return report != nullptr && report->fenced_disk;
+  };
   const bool is_complete =
-      facts.get_recovery_evidence().is_every_process_present && are_all_disks_reported(facts);
+      (facts.get_recovery_evidence().is_every_process_present && are_all_disks_reported(facts)) ||
+      (facts.get_view().is_discarding_epochs &&
+       std::ranges::all_of(list_live_nodes(facts.get_view()), is_fenced));
   return is_complete ? turn : turn + settings_.recovery_delay;
 }
 

@@ -85,7 +85,7 @@ bool ViewDraft::may_be_working(Member member) const {
 bool ViewDraft::is_admissible(Member process) const {
   const NodeReport* report = facts_.find_report(process);
   if (report == nullptr || report->has_bad_disk || report->is_draining ||
-      !facts_.is_known_to_every_recovery(process.node)) {
+      facts_.get_view().is_discarding_epochs || !facts_.is_known_to_every_recovery(process.node)) {
     return false;
   }
   if (next_.get_group(process.node).has_ack_set() &&

@@ -580,6 +580,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
 
   // A view keeps listing a stopped arbitrator until another one runs.
   [[nodiscard]] bool has_taken_effect(TimePoint now) const {
+    if (membership_.get_view()->is_discarding_epochs) {
+      return false;
+    }
     return std::ranges::all_of(declared_, [&](Member member) {
       if (member.incarnation == Incarnation{}) {
         return membership_.get_view()->number > first_view_ && membership_.has_quorum(now);

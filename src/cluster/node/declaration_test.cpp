@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/durability/disk_messages.h"
 #include "cluster/membership/diagnostics.h"
 #include "cluster/node/test_cluster.h"
 
@@ -67,9 +68,42 @@ TEST_P(DeclarationTest, NumbersOfDiscardedViewsAndGenerationsAreNotReused) {
   EXPECT_GT(view.number, discarded.view.value().number);
   EXPECT_TRUE(is_epoch_lost(view.restart_epochs, discarded.durable_epoch));
 
+  // Their own recovery needed the opposite declaration, so only empty disks can rejoin.
+  cluster.start_nodes({0, 2, 4});
+  cluster.run_for(3s);
+  for (const std::uint16_t node : {0, 2, 4}) {
+    ASSERT_TRUE(cluster.get_exit_statuses().contains(node));
+    cluster.get_disk(node).set_image({});
+  }
   cluster.start_nodes({0, 2, 4});
   EXPECT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 5s));
   EXPECT_EQ(cluster.get_view(2).restart_epochs, view.restart_epochs);
+}
+
+TEST_P(DeclarationTest, PowerLossDuringADeclarationRecoversOnlyTheRemainingHistory) {
+  TestCluster cluster(2, 2, GetParam());
+  cluster.form_cluster();
+  const Epoch common_epoch = cluster.get_status(2).durable_epoch;
+  cluster.partition_nodes({0, 1, 3}, {2, 4});
+  cluster.run_for(3s);
+  const Epoch discarded_epoch = cluster.get_status(1).durable_epoch;
+  cluster.cut_power({0, 1, 3});
+  cluster.run_for(3s);
+  // The nodes cannot sync the kept epoch, so the declaration stays incomplete.
+  for (const std::uint16_t node : {2, 4}) {
+    cluster.get_simulation().pause_thread({{node}, kLogLane}, 1h);
+  }
+  EXPECT_FALSE(
+      cluster.run_command(2, DeclareStoppedCommand{get_advice(cluster, 2)}).status.is_ok());
+  ASSERT_TRUE(cluster.get_view(2).last_kept_epoch);
+  cluster.cut_power({2, 4});
+  cluster.get_network().heal_partitions();
+  cluster.start_nodes(cluster.list_processes());
+  ASSERT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 10s));
+  const View view = cluster.get_view(2);
+  EXPECT_FALSE(is_epoch_lost(view.restart_epochs, common_epoch));
+  EXPECT_TRUE(is_epoch_lost(view.restart_epochs, discarded_epoch));
+  EXPECT_THAT(view.diverged_disks, testing::ElementsAre(NodeId{1}, NodeId{3}));
 }
 
 TEST_P(DeclarationTest, HistoriesOfOppositeDeclarationsDoNotMerge) {

@@ -15,7 +15,9 @@ namespace tessdb {
 class CatchUpThrottle {
  public:
   // Call it for each acknowledgement of the ack set.
-  void record_ack_delay(Duration delay) { shortest_ack_delay_ = std::min(shortest_ack_delay_, delay); }
+  void record_ack_delay(Duration delay) {
+    shortest_ack_delay_ = std::min(shortest_ack_delay_, delay);
+  }
   // `is_behind` means that the learner's backlog is too large to require its acknowledgements.
   void record_learner_ack(std::uint64_t byte_count, bool is_behind, TimePoint now);
   // Records a commit of `byte_count` bytes that learners need too. `ack_delay` is that of the ack
@@ -35,9 +37,9 @@ class CatchUpThrottle {
   void advance_window(TimePoint now);
 
   Window window_;
-  bool was_behind_ = false;                  // In the previous window.
+  bool was_behind_ = false;  // In the previous window.
   Duration shortest_ack_delay_ = Duration::max();
-  double max_bytes_per_second_ = 0;          // 0 means no limit.
+  double max_bytes_per_second_ = 0;  // 0 means no limit.
   TimePoint next_commit_time_;
   TimePoint progress_time_;  // When the limit began, or the learner last gained under it.
   TimePoint retry_time_;

@@ -451,7 +451,8 @@ TimePoint PartitionReplica::poll_role(TimePoint now) {
   const bool awaits_primary =
       follower_ && follower_->expects_start(now) && get_log_state() == LogState::kCurrent;
   const bool needs_witnesses =
-      fetcher_ && !awaits_primary && !(get_group().is_sealed() && (is_at_seal() || seal_fetcher_.has_source()));
+      fetcher_ && !awaits_primary &&
+      !(get_group().is_sealed() && (is_at_seal() || seal_fetcher_.has_source()));
   return std::min({needs_witnesses ? fetcher_->poll(now) : kNever, seal_fetcher_.poll(now),
                    follower_ ? follower_->poll(now) : kNever});
 }

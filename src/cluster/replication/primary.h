@@ -145,7 +145,7 @@ class Primary final : public PrimaryLog {
   Barrier issued_barrier_ = 0;
   Barrier confirmed_barrier_ = 0;
   bool is_barrier_requested_ = false;
-  std::vector<CommitLimit> commit_limits_;  // Oldest first.
+  std::vector<CommitLimit> commit_limits_;       // Oldest first.
   std::optional<TimePoint> commit_resume_time_;  // See CatchUpThrottle.
   RelayId relay_ = kNoRelay + 1;
 

@@ -205,7 +205,6 @@ void PartitionServer::handle_link_failure(Endpoint peer) {
 }
 
 void PartitionServer::handle_view_change() {
-  epoch_logger_.skip_discarded_epochs();
   coordinator_.handle_route_change(std::nullopt);
   status_poller_.handle_view_change();
   resolve_from_seals();

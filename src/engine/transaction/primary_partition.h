@@ -41,7 +41,9 @@ struct PrimaryPartition {
   // Returns true if its reply and its records would leave capacity for small requests.
   [[nodiscard]] bool can_start_large_request(bool is_write) const {
     return replies.get_queued_bytes() <= environment.settings.pending_reply_bytes / 2 &&
-           !(is_write && (log.has_backlog() || !environment.write_turn.admit_large_write(environment.epochs, environment.has_log_backlog(), environment.now)));
+           !(is_write && (log.has_backlog() ||
+                          !environment.write_turn.admit_large_write(
+                              environment.epochs, environment.has_log_backlog(), environment.now)));
   }
 
   // Small writes are not refused for the large records in the log, so those need their own check.

@@ -57,7 +57,8 @@ struct WorkerEnvironment {
   }
   // Returns false if `epochs.write_refusal` applies to the multi-partition write of `age`.
   bool admit_remote_write(const TransactionAge& age) {
-    return write_turn.admit_write(epochs, age, now.time_since_epoch() / 1us + age_clock_offset_microseconds);
+    return write_turn.admit_write(epochs, age,
+                                  now.time_since_epoch() / 1us + age_clock_offset_microseconds);
   }
   // Precondition: has_view().
   [[nodiscard]] bool is_offline(PartitionId partition) const {

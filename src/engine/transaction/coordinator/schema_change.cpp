@@ -71,14 +71,10 @@ bool SchemaChange::validate_change() {
   const Catalog& catalog = primary_.state.get_catalog();
   schema_version_ = catalog.get_version();
   const Epoch epoch = primary_.state.get_epoch();
-  // Discarded epochs may have had schema changes and recoveries too.
-  const std::uint32_t generation =
-      epoch.generation +
-      (kMaxDiscardedGenerationCount + 1) * primary_.environment.view.discarded_epochs.size();
-  const Result<Catalog> next = catalog.apply_change(*change, generation);
+  const Result<Catalog> next = catalog.apply_change(*change, epoch.generation);
   validation_status_ = next.get_status();
   required_durable_epoch_ = next.is_ok() && catalog.must_be_durable_before(*next) ? epoch : Epoch();
-  logged_change_ = encode_logged_change(payload, generation);
+  logged_change_ = encode_logged_change(payload, epoch.generation);
   return true;
 }
 

@@ -55,23 +55,18 @@ EpochLogger::EpochLogger(PrimaryPartition& primary)
     first_epoch_ = std::max(first_epoch_, seal->resume_epoch);
   }
   primary_.advance_epoch(first_epoch_);
-  skip_discarded_epochs();
   last_expiry_check_ = primary_.state.get_epoch();
   advance_to_announced_epoch();
 }
 
-void EpochLogger::skip_discarded_epochs() {
-  const Epoch last = get_last_discarded_epoch(primary_.environment.view);
-  if (last.generation == primary_.state.get_epoch().generation) {
-    primary_.advance_epoch({last.generation, last.number + 1});
-  }
-}
-
 // A partition that is cut off stays in its epoch, so that a declaration can discard the later ones.
 void EpochLogger::advance_to_announced_epoch() {
-  const Epoch announced = primary_.environment.epochs.announced;
+  Epoch announced = primary_.environment.epochs.announced;
+  if (const View& view = primary_.environment.view; view.is_discarding_epochs) [[unlikely]] {
+    const Epoch last = view.last_kept_epoch.value_or(Epoch{});
+    announced = std::min(announced, Epoch{last.generation, last.number + 1});
+  }
   if (announced.generation == primary_.state.get_epoch().generation &&
-      !primary_.environment.view.is_discarding_epochs &&
       advance_barrier_ <= primary_.log.get_confirmed_barrier()) {
     if (announced > primary_.state.get_epoch()) {
       primary_.advance_epoch(announced);

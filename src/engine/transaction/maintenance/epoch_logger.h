@@ -15,7 +15,6 @@ class EpochLogger {
   explicit EpochLogger(PrimaryPartition& primary);
 
   void advance_to_announced_epoch();
-  void skip_discarded_epochs();
   // Closes the highest epoch that the partition has passed and that no unresolved prepare voted.
   void close_epochs(DecisionService& decisions);
 

@@ -92,7 +92,8 @@ void Participant::handle_step(const StepRequest& step) {
   }
   if (step.kind == StepKind::kProbe) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
-  } else if (step.kind == StepKind::kPrepare && !primary_.environment.admit_remote_write(step.age)) {
+  } else if (step.kind == StepKind::kPrepare &&
+             !primary_.environment.admit_remote_write(step.age)) {
     const Status& refusal = primary_.environment.epochs.write_refusal;
     primary_.environment.context.transport.send(step.coordinator,
                                                 Vote{.id = step.id,

@@ -22,7 +22,8 @@ class RackScenarioTest : public ScenarioTest {
     EXPECT_EQ(read_field(key_, history::kStamp), write.id);
     const Status status = cluster_->write_all_keys();
     EXPECT_TRUE(status.is_ok()) << status.get_message();
-    EXPECT_EQ(get_view().get_generation(), 1);
+    // Only a declaration that discards epochs may end the first generation.
+    EXPECT_EQ(get_view().get_generation(), std::max(1U, get_view().diverged_disks_generation));
   }
 
   void expect_rack_survival(std::uint16_t group_count) {
