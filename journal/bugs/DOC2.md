@@ -15,10 +15,14 @@
   indexes (`char_padding.h`); no write adds one. A column that has some, or is in no index, is trimmed when it is read. An equality on a
   key becomes one exact lookup for each length, and an insert or a write of a unique key looks for duplicates in the same way.
   All forms of a key have one footprint; without that, seed 7105 of the test got a false 40001.
-- **Not covered:** the library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
+- **Regression:** a tester (a model) found that this scan failed every statement while a group was offline, and one at a failover.
+  An aborted scan is now repeated. After one that lacked a group, statements use only the cluster's three forms, and repeat the scan in
+  the background.
+- **Not covered:** until that scan succeeds, a thread that first used the table during the outage has the original bug. The library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
   take two stored paddings of one value for duplicates.
 - **Cost:** in a table of an earlier release, a program with a `char(n)` key shorter than `n` is dependent, and a miss or an insert
-  involves a second partition. If a key or index has a `char` column, the first statement of each gateway thread waits for one scan,
-  which needs all groups. If that finds padded values, no index range uses their column, and an inserted row can take further requests.
+  involves a second partition. If a key or index has a `char` column, the first statement of each gateway thread waits for one scan.
+  If that finds padded values, no index range uses their column, and an inserted row can take further requests.
 - **Test:** `tests/gateway/test_old_keys.py`, which restores a backup that combines `varchar` rows with a `char` schema.
   `test_partly_padded_values_match_postgres` compares random statements with PostgreSQL, and fails without the fix in SQL.
+  `test_new_gateway_serves_old_char_table_while_a_group_is_offline` covers the regression.

@@ -9,6 +9,8 @@ import psycopg
 import pytest
 
 from differential_seeds import list_seeds, report_seed
+from gateway.comparison import execute_statement
+from gateway.sessions import open_connection
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -156,3 +158,24 @@ def test_partly_padded_values_match_postgres(shared_cluster, gateway, compare, t
                     "SELECT * FROM item", "ROLLBACK")
         for _ in range(30):
             compare(generate_char_statement(generator), "SELECT * FROM item")
+
+
+def test_new_gateway_serves_old_char_table_while_a_group_is_offline(cluster, tmp_path):
+    def find_rows(connection, key):
+        return execute_statement(connection, "SELECT id FROM item WHERE id = $1", [key])["rows"]
+
+    keys = [f"{number:04}" for number in range(20)]
+    with open_gateway(cluster) as server:
+        restore_padded_rows(cluster, server, tmp_path, [
+            "CREATE TABLE item (id char(4) PRIMARY KEY)",
+            "INSERT INTO item VALUES ('ab '), " + ", ".join(f"('{key}')" for key in keys)])
+    first_id, last_id = cluster.groups[1]
+    cluster.kill_nodes(first_id)
+    time.sleep(3)  # Lets the witnesses take over its log.
+    cluster.kill_nodes(last_id)
+    cluster.wait_for_status(lambda status: status["serving"] and status["offline_groups"] == [1],
+                            "group 1 to be offline")
+    with open_gateway(cluster, 1) as server, open_connection(server) as connection:
+        wait_until(lambda: any(find_rows(connection, key) for key in keys), "a live group's row")
+        cluster.start_nodes(first_id, last_id)
+        wait_until(lambda: find_rows(connection, "ab"), "the partly padded row")

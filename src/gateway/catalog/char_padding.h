@@ -19,7 +19,9 @@ struct CharPadding {
   std::uint64_t table_id;
   // For each char column of a key or an index: the lengths of its values with trailing spaces.
   std::map<std::uint16_t, LengthSet> lengths;
-  bool is_known = false;                // `lengths` is complete.
+  bool is_known = false;  // `lengths` is complete.
+  bool is_scanning = false;
+  bool is_unavailable = false;          // A scan has failed because a group did not serve.
   std::vector<StatusCallback> waiters;  // For the running scan.
 };
 

@@ -23,6 +23,9 @@ ScanQuery make_padding_query(const SqlTable& table) {
 
 void finish_padding_scan(CharPadding& padding, const Status& status) {
   padding.is_known = status.is_ok();
+  padding.is_scanning = false;
+  padding.is_unavailable |= status.get_code() == ErrorCode::kUnavailable ||
+                            status.get_code() == ErrorCode::kDeadlineExceeded;
   for (const StatusCallback& waiter : std::exchange(padding.waiters, {})) {
     waiter(status);
   }
@@ -46,19 +49,36 @@ void read_padding_pages(const std::shared_ptr<CharPadding>& padding, AsyncClient
   });
 }
 
+void start_padding_scan(const SqlTable& table, AsyncClient& client) {
+  const std::shared_ptr<CharPadding>& padding = table.char_padding;
+  if (std::exchange(padding->is_scanning, true)) {
+    return;
+  }
+  client.open_scan_async({make_padding_query(table)},
+                         [padding, &client](const Result<ScanCursor>& cursor) {
+                           cursor.is_ok() ? read_padding_pages(padding, client, *cursor)
+                                          : finish_padding_scan(*padding, cursor.get_status());
+                         });
+}
+
 }  // namespace
 
-void scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task) {
-  const std::shared_ptr<CharPadding>& padding = table->char_padding;
-  if (padding->waiters.empty()) {
-    client.open_scan_async({make_padding_query(*table)},
-                           [padding, &client](const Result<ScanCursor>& cursor) {
-                             cursor.is_ok() ? read_padding_pages(padding, client, *cursor)
-                                            : finish_padding_scan(*padding, cursor.get_status());
-                           });
+bool scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task) {
+  constexpr int kMaxScanCount = 10;  // Each failover aborts one.
+  CharPadding& padding = *table->char_padding;
+  for (int scan_count = 1; !padding.is_known; ++scan_count) {
+    start_padding_scan(*table, client);
+    if (padding.is_unavailable) {
+      return false;
+    }
+    const auto status = task.wait_for_callback<Status>(
+        [&](auto callback) { padding.waiters.emplace_back(std::move(callback)); });
+    if (!padding.is_unavailable &&
+        (status.get_code() != ErrorCode::kAborted || scan_count == kMaxScanCount)) {
+      throw_if_error(status);
+    }
   }
-  throw_if_error(task.wait_for_callback<Status>(
-      [&](auto callback) { padding->waiters.emplace_back(std::move(callback)); }));
+  return true;
 }
 
 }  // namespace tessdb::gateway

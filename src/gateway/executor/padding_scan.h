@@ -7,6 +7,8 @@ namespace tessdb::gateway {
 
 // Waits until the CharPadding of `table` is known. The sessions of a thread share one scan, which
 // continues after a cancellation. Throws SqlError.
-void scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task);
+// Returns false once a scan has lacked a group, so that the other groups stay usable. Later calls
+// then repeat the scan without waiting for it.
+bool scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task);
 
 }  // namespace tessdb::gateway

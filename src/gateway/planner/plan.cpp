@@ -83,6 +83,7 @@ std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const Sch
   }
   plan->parameter_types = std::move(context.parameter_types);
   plan->assumes_utc = context.assumes_utc;
+  plan->has_unknown_padding = std::ranges::any_of(plan->tables, &SqlTable::has_unknown_padding);
   if (allows_range_writes(state)) {
     plan->add_fallback(AccessPolicy::kRangeWrite);
   }

@@ -80,6 +80,7 @@ struct Plan {
   std::optional<SingleProgram> single_program;  // For a statement that is a whole transaction.
   std::optional<AccessPolicy> fallback;         // The first policy that yields another plan.
   bool assumes_utc = true;                      // As in TranslationContext.
+  bool has_unknown_padding = false;             // Of one of `tables`, when it was planned.
 };
 
 // Returns true for the statements that plan_statement accepts.

@@ -202,11 +202,12 @@ std::shared_ptr<const Plan> SqlSession::build_plan(const SqlStatement& statement
   };
   while (!staged_tables_) {
     std::shared_ptr<const Plan> plan = plan_with_schema(cluster_.schema);
-    const auto unknown = std::ranges::find_if(plan->tables, &SqlTable::has_unknown_padding);
-    if (unknown == plan->tables.end()) {
+    if (!plan->has_unknown_padding ||
+        std::ranges::none_of(plan->tables, [&](const SqlTablePointer& table) {
+          return table->has_unknown_padding() && scan_char_padding(table, cluster_.client, task_);
+        })) {
       return plan;
     }
-    scan_char_padding(*unknown, cluster_.client, task_);
   }
   std::shared_ptr<const Plan> plan = plan_with_schema(staged_tables_->make_schema());
   for (const SqlTablePointer& table : plan->tables) {
@@ -229,7 +230,8 @@ void SqlSession::update_plan(SqlStatement& statement) {
       std::ranges::all_of(statement.plan->tables, [&](const auto& table) {
         return cluster_.schema.is_current(*table) && !table->is_staged();
       });
-  if (has_current_tables && (time.is_utc() || !statement.plan->assumes_utc)) {
+  if (has_current_tables && !statement.plan->has_unknown_padding &&
+      (time.is_utc() || !statement.plan->assumes_utc)) {
     return;
   }
   // As in PostgreSQL, only a change of its tables makes a statement parse its literals again.
