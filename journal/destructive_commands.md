@@ -40,4 +40,7 @@ One run each on 59b02e9, in network namespaces, with TLS and a changed admin pas
 | Replacing a host or the arbitrator | After a drain and after a kill, at the same address. A running load had no error |
 | Renewing the host certificates, and replacing a lost admin password | |
 
-Not run there: the other rows of that table, and the procedures for disks, memory, clocks and gateways.
+On 5e3ba50, with TLS on loopback and a changed admin password, these also lost no row: starting a whole group, putting a current data
+directory back, freeing a last replica's disk, raising the memory limit with a rolling restart, and starting a gateway with a new password.
+
+Not run: the row on the arbitrator that is missing after a power loss, and the procedure for clocks.

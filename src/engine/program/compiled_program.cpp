@@ -550,7 +550,9 @@ Status add_operation(const Operation& source, CompiledProgram& program,
     const bool can_extend = can_add_entry(operation, unique_key);
     if (can_extend) {
       extended_indexes.insert(unique_key.index->id);
-      operation.assigns_unique_key = true;
+      for (const std::uint16_t column_index : unique_key.columns) {
+        operation.unique_columns |= get_column_bit(column_index);
+      }
       if (!operation.defers_unique_checks) {
         program.checked_unique_keys.insert(unique_key.index->id);
       }

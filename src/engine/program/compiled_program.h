@@ -91,7 +91,6 @@ struct CompiledOperation {
   bool has_derived_key = false;           // The partition key or unique key uses a result.
   bool follows_key_change = false;        // An earlier operation can give a row its unique key.
   bool follows_return = false;            // An earlier return can skip it.
-  bool assigns_unique_key = false;
   bool can_affect_accesses = true;  // Its evaluation may change which rows are accessed after it.
   bool has_hint = false;            // It is one of unique_key_operations.
   bool returns_all_columns = false;
@@ -107,6 +106,7 @@ struct CompiledOperation {
   // What a dependent execution fetches. For a write, the other columns are strings of which the
   // whole program needs only the size and whether they are null.
   ColumnMask fetched_columns = 0;
+  ColumnMask unique_columns = 0;    // Of the unique keys to which it can add entries.
   ColumnMask range_columns = 0;     // Of a range: those that select and order the rows to write.
   std::uint32_t moved_indexes = 0;  // As in OpenWrite.
   std::uint32_t value_count = 0;    // Of each row of the result.

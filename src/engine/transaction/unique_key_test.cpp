@@ -71,6 +71,15 @@ TEST_F(UniqueKeyTest, RejectsDuplicatesWhereverTheEntryIs) {
   EXPECT_EQ(count_prepares(), 0);
 }
 
+TEST_F(UniqueKeyTest, DuplicateIsNotReportedForAnUpsertThatKeepsTheKey) {
+  Program program = make_assignment(ids[0], "1");
+  program.update("account", {ids[1]}).set("phone", "1");
+  program.upsert("account", {ids[0]}).set("phone", "2").set_on_conflict("note", "a");
+  const RequestId request = send_program(program);
+  EXPECT_EQ(find_code(request), ErrorCode::kDuplicateKey);
+  EXPECT_EQ(get_answer(request).failed_operation_index, 1);
+}
+
 TEST_F(UniqueKeyTest, SwapsValuesBetweenPartitions) {
   const std::string first = allocate_phone({2});
   const std::string second = allocate_phone({0});

@@ -300,7 +300,7 @@ class OperationModel {
       const Cells row = exists ? build_changed_row(key, entry->second) : build_inserted_row(key);
       evaluator_.new_row = table_->rows[key] = row;
       evaluator_.write_numbers[{operation_.table, key}] = ++evaluator_.write_count;
-      if (can_assign_unique_key()) {
+      if (!exists || assigns_unique_column()) {
         evaluator_.key_operations[{operation_.table, key}] = evaluator_.results.size();
       }
     }
@@ -310,13 +310,16 @@ class OperationModel {
                       std::back_inserter(result));
   }
 
-  [[nodiscard]] bool can_assign_unique_key() const {
-    return can_insert(operation_) ||
-           std::ranges::any_of(table_->schema.unique_keys, [&](const UniqueKeySchema& key) {
-             return std::ranges::any_of(operation_.assignments, [&](const Assignment& assignment) {
-               return std::ranges::count(key.columns, assignment.column) > 0;
-             });
-           });
+  // Applies to a row that exists.
+  [[nodiscard]] bool assigns_unique_column() const {
+    const std::vector<Assignment>& assignments = operation_.conflict_assignments.empty()
+                                                     ? operation_.assignments
+                                                     : operation_.conflict_assignments;
+    return std::ranges::any_of(table_->schema.unique_keys, [&](const UniqueKeySchema& key) {
+      return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+        return std::ranges::count(key.columns, assignment.column) > 0;
+      });
+    });
   }
 
   Cells build_changed_row(const Cells& key, const Cells& row) {
