@@ -6,5 +6,5 @@
 - **Suspected cause:** transactions over 48 partitions leave the workers no time for copies, which are then cancelled.
 - **Status:** open. Not repeated in one run on real processes. Four nodes with 48 partitions shared
   one core, and 64 clients each updated 150 rows in a loop (258 tx/s). Adding two nodes moved 16 partitions (14 MiB) in 7.5
-  s. No transaction failed, and no log mentions a cancellation. The simulator shows it with slower workers (TEST9).
+  s. No transaction failed, and no log mentions a cancellation. The simulator shows it with slower workers; [TEST9](TEST9.md) has the failed attempt.
 - **Build:** the figures are from c2b5e71, on a busy machine.

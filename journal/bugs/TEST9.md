@@ -4,7 +4,10 @@
 - **Symptom:** DOC8 passed.
 - **Status:** open. With the former service times, 3 of 6,000 seeds did not become healthy within 30 s. All three had 50 to 100 us for
   each frame. Saturated nodes were suspended as slow, in one seed in turn with their peer, and in two that cancelled the moves.
-  No fix has been tried, and the ordinary seeds keep the lower times.
+  The ordinary seeds keep the lower times.
+- **Failed attempt:** 2 of 400 seeds with `--saturate` fail. In one, a node that has just returned reports its saturated peer as slow within 3 ms, takes over
+  its load, and is replaced in the same way. Discarding a node's evidence of slowness when it becomes live left the same 2 failures.
+  A worker's timer delay does not tell its own work from a host that withholds the core.
 - **Related:** in 1 of 5,000 ordinary seeds, one group with slow workers witnessed for three others, and views alternated between it
   and the arbitrator, each time with a new backfill. That run was ended after 5 minutes. A late write of the witness log
   probably starts each change. Keeping the arbitrator until its backfill has ended may stop that, and has not been tried.
