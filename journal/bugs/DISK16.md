@@ -8,7 +8,7 @@
   - Each small partition waited until the previous one's old checkpoint was removed, and kept the log until its turn.
 - **Fix:** both limits on the log leave the largest partition out of the data size. A checkpoint that would not end within half of the
   round's log exceeds that rate, up to what the highest promised log rate needs. Partitions that are far smaller than the largest do not wait for removals.
-- **Result:** peaks of 588 to 593 MiB on a machine with a load of six times its cores, of which the checkpoints take 573. With the first change alone, 594 to 597 MiB.
+- **Result:** peaks of 585 to 589 MiB on a busy machine, and up to 593 MiB with four clusters on its disk, of which the checkpoints take 573. With the first change alone, 594 to 597 MiB.
 - **Rejected:** refusing writes until the checkpoint has caught up. It would keep the bound on any disk, but a slow or stalled checkpoint would become an outage.
   So the bound still needs a disk that can write the largest partition while the log grows by `checkpoint_log_bytes`.
 - **Cost:** slightly more frequent checkpoints under heavy writes, and a checkpoint rate above the setting for a dominant partition.
