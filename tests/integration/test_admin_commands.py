@@ -101,7 +101,8 @@ def test_epoch_and_outcome(cluster):
     generation, number = map(int, durable_epoch.split("."))
 
     assert cluster.run_command("epoch", durable_epoch).stdout == "durable\n"
-    assert cluster.run_command("epoch", f"{generation}.{number + 10**9}").stdout == "pending\n"
+    assert cluster.run_command("epoch", f"{generation}.{number + 10**8}").stdout == "pending\n"
+    assert "another cluster" in get_error(cluster, "epoch", f"{generation}.{number + 10**9}")
     later_epoch = f"{generation}.{number + 9}"
     assert cluster.run_command("epoch", later_epoch, "--wait").stdout == "durable\n"
     assert cluster.run_command("outcome", f"{durable_epoch}-5eed-0-0").stdout == "aborted\n"
