@@ -81,3 +81,11 @@ turn, without an error.
 | Stall of a kill | 17 to 32 | 18 to 38 |
 | Median latency of `charging` | 1.23, 1.23, 1.30 | 1.85, 1.73, 2.02 |
 | Worst p99 of `charging` | 3.12, 2.93, 3.38 | 4.64, 5.63, 8.10 |
+
+Tried in vain: two overlapping rounds for each worker, and the collector's probe of a second replica after 0.2 ms instead of 1 ms. Three alternating
+runs on a quiet host, with `scripts/benchmark.sh --subscribers 1000000 --rate 250000 --runs 1 --duration 4` and no error:
+
+| Worst p99, ms | One round | Two rounds |
+|---|---|---|
+| `telco` | 3.38, 3.28, 2.90 | 3.14, 3.38, 3.06 |
+| `charging` | 5.47, 5.06, 5.31 | 5.28, 4.67, 5.12 |
