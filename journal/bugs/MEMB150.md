@@ -9,6 +9,8 @@
 - **Twin:** after the declaration of a group's live nodes, no watermark may show that the remaining disk is outdated. That disk is extended too, and
   the recovery takes the last epoch that every group restores.
 - **Limit:** after a power loss the files can end before the durable epoch. The cluster then waits as before, and a declaration loses less.
+  The forecast of a declaration uses the disks as they are, so it can name an earlier epoch than the one that is recovered.
 - **Cost:** such a recovery restores every disk twice, and waits 1 s after the last fetched record.
 - **Test:** `test_absent_node_replaces_its_peer_after_a_cluster_stop`, and `WitnessLogScenarioTest.*AfterAClusterStop`.
-  `DeclarationTest.RecoveryFallsBackToAnEarlierGeneration` now deletes the arbitrator's witness files, which would prevent the loss that it expects.
+  `DeclarationTest.RecoveryFallsBackToAnEarlierGeneration` and `test_declaration_asks_again_if_an_outdated_node_reports_its_disk_later` now delete the
+  arbitrator's witness files, which would prevent the loss that they expect.

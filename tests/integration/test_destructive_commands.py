@@ -137,6 +137,9 @@ def test_declaration_asks_again_if_an_outdated_node_reports_its_disk_later(start
     cluster.run_command("cluster", "stop")
     for node_id in (ARBITRATOR, 2, 4):
         cluster.wait_for_exit(node_id)
+    # With the arbitrator's log, node 3 would not stay outdated.
+    for path in cluster.get_data_directory(ARBITRATOR).glob("witness.*"):
+        path.unlink()
     cluster.start_nodes(ARBITRATOR, 2, 4)
     wait_until(lambda: "for a cluster recovery" in cluster.get_log_path(2).read_text(), "the fence")
     cluster.kill_nodes(4)

@@ -19,6 +19,11 @@ RecoveryForecast forecast_recovery(const ClusterFacts& facts, const std::vector<
     }
     NodeReport& report = reports[node] = *node_facts.report;
     report.min_restart_epoch = {};
+    // A fetch from the witnesses ends by itself, and can only raise the restart epoch.
+    report.replication.is_fetching = false;
+    if (report.fenced_disk && report.replication.log_state == LogState::kRestoring) {
+      report.replication.log_state = LogState::kCurrent;
+    }
     node_facts.report = &report;
     if (node != kArbitratorId && report.view == view.number && report.fenced_disk) {
       disks[node] = *report.fenced_disk;
