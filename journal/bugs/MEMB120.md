@@ -7,6 +7,9 @@
   sync its vote, and a recovery round of the arbitrator, node 1 and a rolled-back node 2 would have missed the view.
 - **Fix:** a recovery round no longer relies on a restarted voter whose disk is excluded while the arbitrator witnesses for its group. Every round then
   finds a view that two other disks have synced, so the existing rule for stalled disks chooses it.
+- **Loss that the first fix caused:** the round of all processes, and a declaration, still trusted node 1's disk. If nodes 2 and 3 restarted empty or were declared, node 1 was promoted
+  from the arbitrator's old log, and durable rows were lost. The tester of the fix (a model) found it on real processes. `may_miss_chosen_view` now leaves that disk out too
+  (`QuorumTest.RestartedVoterWithAnExcludedDiskDoesNotRuleOutAViewOfItsPeers`).
 - **P1 and P5:** the quorums are unchanged, and node 1 still accepts the view in memory. Recovery rounds only need more responders.
 - **Why not the ordinary quorum rule:** for one group it is the same rule. Nodes 2 and 3 cannot be a quorum, because node 1 and the arbitrator must be one for P1.
 - **Cost:** if node 1 and another node restart in such a view, the cluster waits for the third.

@@ -73,7 +73,13 @@ void Responders::add_process(const View& view, Member process) {
 }
 
 bool may_miss_chosen_view(const View& view, const Responders& responders) {
-  return get_quorum_value(view, [&](Member voter) { return !responders.contains(voter.node); });
+  const auto is_absent = [&](Member voter) { return !responders.contains(voter.node); };
+  // A view that skips optional disks is on at least two others.
+  const bool may_skip_disks = std::ranges::count_if(list_voters(view), is_absent) > 1;
+  return get_quorum_value(view, [&](Member voter) {
+    return is_absent(voter) || (may_skip_disks && responders.unverified[voter.node.value] &&
+                                has_optional_disk(view, voter));
+  });
 }
 
 bool is_recovery_quorum(const View& view, const Responders& responders,

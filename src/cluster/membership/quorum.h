@@ -107,7 +107,8 @@ struct RecoveryEvidence {
   std::vector<NodeId> stopped_voters;  // See NodeReport::has_stopped_voter.
 };
 
-// Returns true if the voters other than `responders` are a quorum.
+// Returns true if the voters other than `responders` are a quorum, if necessary with the restarted
+// responders whose excluded disks a view need not wait for.
 bool may_miss_chosen_view(const View& view, const Responders& responders);
 
 // Returns true if `responders` may decide although the verified voters alone are no quorum.

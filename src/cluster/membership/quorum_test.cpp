@@ -111,6 +111,18 @@ TEST(QuorumTest, ProposalNeedsNoSyncOfALastReplicaIfEveryRecoveryFindsIt) {
   EXPECT_FALSE(is_visible_to_every_recovery(view, accepted, make_set(view, 0)));
 }
 
+TEST(QuorumTest, RestartedVoterWithAnExcludedDiskDoesNotRuleOutAViewOfItsPeers) {
+  View view = TestFacts(1, 3).get_view();
+  view.groups[0].witnesses = {view.arbitrator};
+  view.groups[0].bad_disks = {view.groups[0].live.front()};
+  ASSERT_TRUE(is_visible_to_every_recovery(view, make_set(view, 0b111'0), make_set(view, 0b110'0)));
+  Responders responders(view.topology);
+  responders.unverified = make_set(view, 0b001'1);
+  EXPECT_TRUE(may_miss_chosen_view(view, responders));
+  responders.unverified = make_set(view, 0b011'1);
+  EXPECT_FALSE(may_miss_chosen_view(view, responders));
+}
+
 TEST(QuorumTest, OnlyASuspensionOntoAWholeAckSetCanBeProvisional) {
   TestFacts facts(2, 2);
   const View complete = facts.get_view();

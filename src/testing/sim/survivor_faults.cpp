@@ -58,6 +58,11 @@ Status FaultInjector::check_service_without_peers(std::vector<NodeId> survivors)
   cluster_.run_for(std::max<Duration>(rack_return_time_ - simulation_.get_time(), {}));
   // After a heal, their links carry nothing until TCP retransmits or a link is reset.
   const Duration reconnection_timeout = simulation_.get_config().membership.get_quorum_timeout();
+  // The requests of a group that went offline meanwhile fail until its survivor has reconnected.
+  if (rack_return_time_ == simulation_.get_time()) {
+    std::ignore = cluster_.run_until(
+        [&] { return list_offline_groups(monitor_.get_view()).empty(); }, 2 * reconnection_timeout);
+  }
   Status status = last_isolation_end_time_ > simulation_.get_time() - reconnection_timeout
                       ? cluster_.write_all_keys(reconnection_timeout)
                       : cluster_.write_all_keys();
