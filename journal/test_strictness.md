@@ -4,13 +4,14 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 
 | State | IDs |
 |---|---|
-| Strict, as judged by a model that did not write them | TEST3, 6 to 8, 11 to 13, 16, 20, 22 to 26, 31, 33 and 34; TEST28 with RES16, and TEST29 with DOC7 |
-| Strict, without such a review | TEST2, 4, 5, 10, 14, 17 to 19, 21 and 30 |
+| Strict, as judged by a model that did not write them | TEST3, 5 to 8, 11 to 13, 15 to 19, 20, 22 to 26, 31, 33 and 34; TEST28 with RES16, and TEST29 with DOC7 |
+| Strict, without such a review | TEST2, 4, 10, 21 and 30 |
 | Not done | TEST9 |
 
 | Partly strict | Gap |
 |---|---|
 | TEST1 | With two absent replicas, an overflow excuses both |
+| TEST14 | Within 1 s of a heal, its client waits 1 s |
 | TEST27 | The memory of a large request is a reserve, not a counter (RES40) |
 | TEST32 | The signals are a loop at real-time priority |
 
@@ -30,4 +31,7 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | `test_faults.py` | Has a fixed default seed | Kept, so that a run can be repeated |
 | Real-process tests of HIST12, RES15, RES14, DOC1, DOC4, DOC6 and DOC9 | Deleted or skipped with their fixes | Restored; those that still fail are expected to |
 | Real-process tests of HIST9, MEMB22, MEMB23, MEMB26, MEMB40 and DISK4 | Replaced by simulated ones | Open. The checkers of the partition tests cover HIST9 |
+| `survivor_faults.cpp` | Within 1 s of a heal, the client waits 1 s instead of 250 ms | Kept: it replaces a wait of 2 s before the write (TEST14) |
+| `repair_last_disk` | Reverts undetected damage of a group's only counted disk at its restart | Open. A node that served from that damaged disk would go unnoticed |
+| `draw_sides` | A joining or retiring node no longer connects the sides of a short split | Kept: the checker of P5 needs two separate sides |
 | `EmptyPeerEndsTheWait...` | Restarts all peers instead of one | Kept |

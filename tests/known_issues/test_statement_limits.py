@@ -45,6 +45,17 @@ def test_index_limit_on_wide_rows_in_48_partitions(start_cluster):
         assert [row[0] for row in cursor] == list(range(200))
 
 
+@pytest.mark.xfail(reason="RES81: the limit of 18 MiB applies to all partitions together",
+                   raises=AssertionError, strict=True)
+def test_results_below_the_limit_in_each_partition(start_cluster):
+    with open_gateway(start_cluster()) as server, open_connection(server) as connection:
+        connection.execute("CREATE TABLE item (id int PRIMARY KEY, data text)")
+        for start in range(0, 300, 20):
+            copy_rows(connection, ((key, "d" * 100_000) for key in range(start, start + 20)))
+        keys = ",".join(map(str, range(300)))
+        assert catch_error(connection.execute, f"SELECT * FROM item WHERE id IN ({keys})") is None
+
+
 def insert_during_statement(server, statement):
     """Return the errors and latencies of another client's inserts while `statement` runs."""
     errors, latencies = [], []
