@@ -69,6 +69,24 @@ def test_primary_keys_share_their_names_with_indexes_and_tables(compare):
             "CREATE TABLE d_id_idx (id int)", "CREATE INDEX ON d (id)", "DROP INDEX d_id_idx1")
 
 
+def test_key_does_not_take_the_name_of_its_table_or_primary_key(compare):
+    compare("CREATE TABLE a (id int PRIMARY KEY, code int)", "CREATE TABLE b (id int)",
+            *(sql.format(name) for name in ("a", "a_pkey") for sql in (
+                "CREATE INDEX {} ON a (code)", "CREATE UNIQUE INDEX {} ON a (code)",
+                "CREATE INDEX IF NOT EXISTS {} ON a (code)",
+                "CREATE UNIQUE INDEX IF NOT EXISTS {} ON a (code)",
+                "ALTER TABLE a ADD CONSTRAINT {} UNIQUE (code)")),
+            "INSERT INTO a VALUES (1, 1), (2, 1)",
+            "ALTER TABLE b ADD CONSTRAINT b PRIMARY KEY (id)",
+            "ALTER TABLE b ADD CONSTRAINT b_pkey PRIMARY KEY (id)",
+            "CREATE TABLE c (id int CONSTRAINT c PRIMARY KEY)",
+            "CREATE TABLE IF NOT EXISTS c (id int CONSTRAINT c UNIQUE)",
+            "CREATE TABLE c (id int CONSTRAINT k PRIMARY KEY, code int CONSTRAINT k UNIQUE)",
+            "CREATE TABLE c (id int PRIMARY KEY, code int CONSTRAINT c_pkey UNIQUE)",
+            "CREATE TABLE c (id int CONSTRAINT c CHECK (id > 0))",
+            "CREATE TABLE IF NOT EXISTS c (id int CONSTRAINT c UNIQUE)")
+
+
 def test_concurrent_constraints_do_not_share_a_name(connect):
     def run_statement(connection, sql):
         return execute_statement(connection, sql)["sqlstate"]

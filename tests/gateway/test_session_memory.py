@@ -135,3 +135,25 @@ def test_small_reads_continue_beside_unfetched_results(start_small_cluster, sql)
             assert read_peak_bytes(server) < host_bytes
         wait_until(lambda: execute_statement(observer, "SELECT * FROM item WHERE kind = 1")["rows"],
                    "free memory")
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="the test measures memory")
+@pytest.mark.parametrize("sql", [
+    "{update} WHERE kind = 1 RETURNING {copies}",
+    "WITH q AS ({update} WHERE kind = 1 RETURNING data) SELECT {copies} FROM q",
+    "WITH q AS ({update} WHERE kind = 1 RETURNING {copies}) SELECT count(*) FROM q",
+    "WITH q AS (SELECT '{note}' AS note) {update} FROM q WHERE kind = 1 RETURNING note",
+], ids=["returning", "main_query", "with_query", "joined_column"])
+def test_write_with_large_output_is_refused_before_its_commit(start_small_cluster, sql):
+    host_bytes = 256 << 20
+    with (open_gateway(start_small_cluster(host_bytes // 2, node_count=2), 1) as server,
+          open_connection(server) as connection):
+        load_items(server, 3000, "x" * 2000)
+        statement = sql.format(update="UPDATE item SET kind = 2", copies=repeat_item("data", 50),
+                               note="x" * 100_000)
+        result = connection.pgconn.exec_(statement.encode())
+        assert read_peak_bytes(server) < host_bytes
+        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) in (b"53200", b"54000")
+        assert connection.execute("SELECT count(*) FROM item WHERE kind = 2").fetchone() == (0,)
+        assert connection.execute("UPDATE item SET kind = 2 WHERE id < 10 RETURNING data, data"
+                                  ).fetchall() == 10 * [("x" * 2000, "x" * 2000)]

@@ -56,12 +56,22 @@ void reject_constraint_index(const SchemaCache& schema, std::string_view name) {
   }
 }
 
+[[noreturn]] void throw_duplicate_relation(std::string_view name) {
+  throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+}
+
 // The cluster keeps index names unique only within a table.
 void reject_used_index_name(const SchemaCache& schema, std::string_view table_name,
                             std::string_view name) {
   if (is_name_used_elsewhere(schema, table_name, name)) {
-    throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+    throw_duplicate_relation(name);
   }
+}
+
+// Returns true if `name` is that of `table` or of its primary key.
+bool is_own_name(const SqlTable& table, std::string_view name) {
+  return name == table.get_name() ||
+         (!table.has_hidden_key() && name == table.get_primary_key_name());
 }
 
 Definition translate_creation(const ParseNode& statement, const SchemaCache& schema,
@@ -72,7 +82,14 @@ Definition translate_creation(const ParseNode& statement, const SchemaCache& sch
       return {"CREATE TABLE", true};
     }
     reject_used_index_name(schema, table.name, table.name);
+    std::set<std::string> names{table.name};
+    if (!table.primary_key.empty() && table.annotation.empty()) {
+      names.insert(SqlTable(table).get_primary_key_name());
+    }
     for (const std::string& name : list_key_names(table)) {
+      if (!names.insert(name).second) {
+        throw_duplicate_relation(name);
+      }
       reject_used_index_name(schema, table.name, name);
     }
   }
@@ -100,6 +117,8 @@ AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& ta
     key.name = key.is_primary
                    ? table.get_primary_key_name()
                    : choose_index_name(schema, table, table.get_schema().unique_keys, key, "key");
+  } else if (is_own_name(table, key.name)) {
+    throw_duplicate_relation(key.name);
   } else {
     reject_used_index_name(schema, table.get_name(), key.name);
   }
@@ -179,11 +198,12 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
   Definition definition{"CREATE INDEX", static_cast<bool>(statement["if_not_exists"])};
   if (const SqlTablePointer owner = schema.find_index_owner(index.name); owner && owner != table) {
     if (!definition.is_optional || !owner->has_ready_index(index.name)) {
-      throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", index.name);
+      throw_duplicate_relation(index.name);
     }
-  } else if (!owner && schema.is_table_or_key_name(index.name, table->get_name())) {
+  } else if (!owner && (is_own_name(*table, index.name) ||
+                        schema.is_table_or_key_name(index.name, table->get_name()))) {
     if (!definition.is_optional) {
-      throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", index.name);
+      throw_duplicate_relation(index.name);
     }
   } else if (statement["unique"]) {
     definition.change = AddUniqueKey{table->get_name(), std::move(key)};

@@ -1,5 +1,7 @@
 #include "gateway/executor/plan_executor.h"
 
+#include <set>
+
 #include "gateway/executor/row_pipeline.h"
 
 namespace tessdb::gateway {
@@ -7,12 +9,28 @@ namespace {
 
 using Mode = SqlTransaction::Mode;
 
-// Computing a value or a very wide row can fail.
+// For statements such as `RETURNING *, id`. Each copy takes one ValueView per row.
+constexpr std::size_t kMaxFixedSizeCopyCount = 4;
+
+// Returns true if `output` can be much larger than the reply of the cluster, which is all that a
+// commit reserves memory for. Precondition: all of its values are columns.
+bool can_exceed_reply_size(const OutputPlan& output) {
+  std::set<std::size_t> column_indexes;
+  std::size_t copy_count = 0;
+  return std::ranges::any_of(output.values, [&](const auto& value) {
+    return !column_indexes.insert(value->index).second &&
+           (is_string_type(value->type.get_info().value_type) ||
+            ++copy_count > kMaxFixedSizeCopyCount);
+  });
+}
+
+// Computing a value, a very wide row or a very large output can fail.
 bool has_infallible_values(const OutputPlan& output) {
   return output.values.size() <= kMaxBufferedRowBytes / kMaxRowSize &&
-         std::ranges::all_of(output.values, [](const auto& value) {
-           return value->kind == SqlExpression::Kind::kColumn;
-         });
+         std::ranges::all_of(
+             output.values,
+             [](const auto& value) { return value->kind == SqlExpression::Kind::kColumn; }) &&
+         !can_exceed_reply_size(output);
 }
 
 // Returns true if `query` only passes on or aggregates the result of a WITH query, and cannot fail.
