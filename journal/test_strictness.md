@@ -11,7 +11,7 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | Partly strict | Gap |
 |---|---|
 | TEST1 | With two absent replicas, an overflow excuses both |
-| TEST14 | Within 1 s of a heal, its client waits 1 s |
+| TEST14 | Within 1 s of a heal, its client waits 1 s. It also waits for a group that went offline during the outage |
 | TEST27 | The memory of a large request is a reserve, not a counter (RES40) |
 | TEST32 | The signals are a loop at real-time priority |
 
@@ -34,4 +34,8 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | `survivor_faults.cpp` | Within 1 s of a heal, the client waits 1 s instead of 250 ms | Kept: it replaces a wait of 2 s before the write (TEST14) |
 | `repair_last_disk` | Reverts undetected damage of a group's only counted disk at its restart | Open. A node that served from that damaged disk would go unnoticed |
 | `draw_sides` | A joining or retiring node no longer connects the sides of a short split | Kept: the checker of P5 needs two separate sides |
+| `test_saturated_link.py` | Lost the check that the pause caused a suspension | Restored, and it requires further commits |
+| `expect_service_without_loss` | Took the expected generation from the view | Each test states whether the generation ends |
+| `check_recovery_cause` | Permits a recovery to the view's `last_kept_epoch` | Only after a declaration. The monitor does not check that epoch; the scenarios check their last commit |
+| Two tests of declarations that roll back | Delete the witness files, which now prevent that loss (MEMB150) | Kept, with the same assertions |
 | `EmptyPeerEndsTheWait...` | Restarts all peers instead of one | Kept |

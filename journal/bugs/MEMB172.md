@@ -5,4 +5,4 @@
 - **Cause:** a client accepts no lower view or generation.
 - **No fix in the cluster:** rack A cannot know how far rack B has counted, and no skip makes each side higher than the other.
   A client would have to drop its sessions, epochs, catalog and row versions, which is what its restart does; that was not built.
-- **Test:** `tests/known_issues/test_opposite_declarations.py`.
+- **Test:** `tests/known_issues/test_declarations.py`.

@@ -70,8 +70,11 @@ def pause_node_under_load(cluster, pause_seconds):
             time.sleep(pause_seconds)
             cluster.send_signal(signal.SIGCONT, 1)
             time.sleep(1)
+            assert "suspended node 1" in cluster.get_log_path(2).read_text()
+            commit_count = count_commits(cluster, [2])
             wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "live",
                        "the return of node 1", timeout_seconds=20)
+            wait_until(lambda: count_commits(cluster, [2]) > commit_count, "further commits")
         finally:
             stop_event.set()
 

@@ -264,7 +264,7 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
 }
 
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
-  if (get_last_restart_epoch(view) == previous.last_kept_epoch) {
+  if (!declared_nodes_.empty() && get_last_restart_epoch(view) == previous.last_kept_epoch) {
     return;  // A declaration ends the generation with the last epoch that has commits.
   }
   if (std::ranges::all_of(previous.groups, [&](const GroupView& group) {

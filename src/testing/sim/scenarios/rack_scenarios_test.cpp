@@ -17,13 +17,12 @@ class RackScenarioTest : public ScenarioTest {
     return commit_write();
   }
 
-  void expect_service_without_loss(Call write) {
+  void expect_service_without_loss(Call write, bool is_new_generation_expected = false) {
     run_for(1500ms);
     EXPECT_EQ(read_field(key_, history::kStamp), write.id);
     const Status status = cluster_->write_all_keys();
     EXPECT_TRUE(status.is_ok()) << status.get_message();
-    // Only a declaration that discards epochs may end the first generation.
-    EXPECT_EQ(get_view().get_generation(), std::max(1U, get_view().diverged_disks_generation));
+    EXPECT_EQ(get_view().get_generation() > 1, is_new_generation_expected);
   }
 
   void expect_rack_survival(std::uint16_t group_count) {
@@ -279,7 +278,7 @@ TEST_P(RackScenarioTest, DeclarationOfTheRackAndTheArbitratorLosesNothing) {
   Call write = commit_without_rack();
   cut_power({kArbitratorId});
   declare_stopped(kB, Nodes{kArbitratorId} + first_side_);
-  expect_service_without_loss(write);
+  expect_service_without_loss(write, /*is_new_generation_expected=*/true);
 }
 
 TEST_P(RackScenarioTest, DrainedRackTakesOverAfterACrashOfTheArbitrator) {
@@ -374,7 +373,7 @@ TEST_P(RackScenarioTest, DrainedRackTakesOverFromTheArbitratorAfterADeclaration)
   cut_power(second_side_);
   start_nodes(first_side_);
   declare_stopped(kA, second_side_);
-  expect_service_without_loss(write);
+  expect_service_without_loss(write, /*is_new_generation_expected=*/true);
 }
 
 TEST_P(RackScenarioTest, RackReturnsFromAPowerLossAfterTheOtherNodesHaveDied) {
