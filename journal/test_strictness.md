@@ -35,7 +35,7 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | `repair_last_disk` | Reverts undetected damage of a group's only counted disk at its restart | Open. A node that served from that damaged disk would go unnoticed |
 | `draw_sides` | A joining or retiring node no longer connects the sides of a short split | Kept: the checker of P5 needs two separate sides |
 | `test_saturated_link.py` | Lost the check that the pause caused a suspension | Restored, and it requires further commits |
-| `expect_service_without_loss` | Took the expected generation from the view | Each test states whether the generation ends |
+| `expect_service_without_loss` | Took the expected generation from the view | Each test states whether the generation ends, also with `expect_service_with` |
 | `check_recovery_cause` | Permits a recovery to the view's `last_kept_epoch` | Only after a declaration. The monitor does not check that epoch; the scenarios check their last commit |
 | Two tests of declarations that roll back | Delete the witness files, which now prevent that loss (MEMB150) | Kept, with the same assertions |
 | `EmptyPeerEndsTheWait...` | Restarts all peers instead of one | Kept |

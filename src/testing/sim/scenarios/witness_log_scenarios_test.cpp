@@ -788,11 +788,11 @@ class ArbitratorLogScenarioTest : public WitnessLogScenarioTest {
     return commit_write();
   }
 
-  void expect_service_with(Call write) {
+  void expect_service_with(Call write, bool is_new_generation_expected = false) {
     wait_for_promotion();
     run_for(2s);
     EXPECT_EQ(read_field(key_, history::kStamp), write.id);
-    EXPECT_EQ(get_view().get_generation(), 1);
+    EXPECT_EQ(get_view().get_generation() > 1, is_new_generation_expected);
   }
 
   void declare_serving_rack_stopped() {
@@ -854,7 +854,8 @@ TEST_P(ArbitratorLogScenarioTest, RackTakesOverFromTheLogThatTheArbitratorClosed
   start_nodes({kArbitratorId});
   resume_nodes(first_side_);
   declare_serving_rack_stopped();
-  expect_service_with(write);
+  // The arbitrator's exit ended the votes of the absent nodes, so the declared ones were a quorum.
+  expect_service_with(write, /*is_new_generation_expected=*/true);
 }
 
 TEST_P(ArbitratorLogScenarioTest, RackTakesOverAfterTheArbitratorCrashesTogetherWithTheOtherRack) {
