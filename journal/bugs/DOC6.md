@@ -14,3 +14,4 @@
 - **Cost:** one more round trip for such a retry.
 - **Test:** `WideConflictScenarioTest`: 128 writes took 1,667 retries and 2.1 s without the keys, and 208 and 0.9 s with them.
   `tests/gateway/test_hot_row_validation.py` runs sysbench on a real cluster with two cores, and fails without the fix.
+  It failed twice while other tests took most of those cores, so its processes now have a higher priority. That change has had no independent review.
