@@ -14,11 +14,3 @@ def test_seeds_pass(option):
     result = run_program([BUILD_DIRECTORY / "tessdb_sim", option, "--seed", 1, "--count", 100,
                           "--jobs", 2, "--max-failures", 1], check=False)
     assert "100 seeds, 0 failed" in result.stdout, result.stdout + result.stderr
-
-
-@pytest.mark.skipif(IS_SANITIZED, reason="the seeds take too long")
-@pytest.mark.xfail(reason="MEMB133: the arbitrator crashes as it becomes a witness",
-                   raises=AssertionError, strict=False)
-def test_failed_seed_passes():
-    result = run_program([BUILD_DIRECTORY / "tessdb_sim", "--seed", 870000874], check=False)
-    assert result.returncode == 0, result.stdout + result.stderr

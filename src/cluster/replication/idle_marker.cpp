@@ -13,13 +13,14 @@ std::string format_idle_marker_prefix(Incarnation incarnation) {
   return fmt::format("{}{:016x}.", kIdleMarkerPrefix, incarnation.value);
 }
 
-// The file contains the first view in which its writer was idle.
-Result<std::optional<ViewNumber>> read_idle_marker(FileSystem& files, const std::string& name) {
+using FirstIdleViews = std::vector<std::optional<ViewNumber>>;
+
+Result<std::optional<FirstIdleViews>> read_idle_marker(FileSystem& files, const std::string& name) {
   TESSDB_ASSIGN_OR_RETURN(file, files.open_file(name, {}));
   TESSDB_ASSIGN_OR_RETURN(size, file->get_size());
   std::string bytes(size, '\0');
   TESSDB_RETURN_IF_ERROR(file->read_at(0, bytes).get_status());
-  return decode<ViewNumber>(bytes);
+  return decode<FirstIdleViews>(bytes);
 }
 
 }  // namespace
@@ -40,13 +41,24 @@ void IdleMarker::install_view() {
   if (!std::exchange(is_admitted_, true)) {
     remove_earlier_files();
   }
-  if (std::ranges::any_of(view.groups, [&](const GroupView& group) {
-        return contains_member(group.list_log_holders(), view.arbitrator);
-      })) {
-    remove_file();
-  } else if (!std::exchange(has_file_, true)) {
+  FirstIdleViews first_views = first_idle_views_;
+  first_views.resize(view.groups.size());
+  for (std::size_t index = 0; index < view.groups.size(); ++index) {
+    if (contains_member(view.groups[index].list_log_holders(), view.arbitrator)) {
+      first_views[index].reset();
+    } else if (!first_views[index]) {
+      first_views[index] = view.number;
+    }
+  }
+  if (first_views == first_idle_views_) {
+    return;
+  }
+  remove_file();
+  if (std::ranges::any_of(first_views, [](const auto& first) { return first.has_value(); })) {
+    first_idle_views_ = std::move(first_views);
+    has_file_ = true;
     if (const Status status = create_file(); !status.is_ok()) {
-      spdlog::warn("cannot record that the arbitrator holds no log: {}", status);
+      spdlog::warn("cannot record that the arbitrator holds no log of some groups: {}", status);
       remove_file();
     }
   }
@@ -55,10 +67,11 @@ void IdleMarker::install_view() {
 Status IdleMarker::create_file() {
   TESSDB_ASSIGN_OR_RETURN(file, context_.shared_memory->open_file(
                                     format_name(context_.actor.incarnation), {.create = true}));
-  return file->write_at(0, encode_to_string(context_.view.number));
+  return file->write_at(0, encode_to_string(first_idle_views_));
 }
 
 void IdleMarker::remove_file() {
+  first_idle_views_.clear();
   if (std::exchange(has_file_, false)) {
     const std::string name = format_name(context_.actor.incarnation);
     const Status status = context_.shared_memory->remove_file(name);
@@ -80,13 +93,20 @@ void IdleMarker::remove_earlier_files() {
   }
 }
 
-bool IdleMarker::was_predecessor_idle(const GroupView& group) const {
+bool IdleMarker::was_predecessor_idle(GroupId group_id) const {
   if (context_.shared_memory == nullptr) {
     return false;
   }
-  const Result<std::optional<ViewNumber>> first_view =
+  const Result<std::optional<FirstIdleViews>> marker =
       read_idle_marker(*context_.shared_memory, format_name(context_.view.arbitrator.incarnation));
-  return first_view.is_ok() && first_view->has_value() &&
+  if (!marker.is_ok()) {
+    return false;
+  }
+  const FirstIdleViews first_views = marker->value_or(FirstIdleViews{});
+  const std::optional<ViewNumber> first_view =
+      group_id.value < first_views.size() ? first_views[group_id.value] : std::nullopt;
+  const GroupView& group = context_.view.groups[group_id.value];
+  return first_view.has_value() &&
          std::ranges::all_of(group.list_witness_sets(), [&](const WitnessSet& set) {
            return *first_view < set.term || !contains_member(set.members, context_.view.arbitrator);
          });

@@ -293,7 +293,7 @@ void ReplicationService::add_witnesses(GroupId group) {
     } else if (!group_view.former_witnesses.empty()) {
       backfilling_groups_.push_back(group);
     }
-    const bool was_idle = is_restarted && idle_marker_.was_predecessor_idle(group_view);
+    const bool was_idle = is_restarted && idle_marker_.was_predecessor_idle(group);
     for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
       if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
         Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;

@@ -84,6 +84,10 @@ std::optional<AckCoverage> WitnessLog::restore_pieces(StoredWitnessLog stored) {
     if (header.generation == generation && header.base >= commit) {
       commit = header.base;
       coverage = header.coverage;
+    } else if (header.generation == generation && header.last.lsn == 0) {
+      // The log was empty, so its writer has acknowledged nothing. The pieces belong to a log that
+      // an earlier view released, and their files had not been removed yet.
+      coverage = header.coverage;
     }
   }
   add_stored_archives(std::move(stored.pieces));

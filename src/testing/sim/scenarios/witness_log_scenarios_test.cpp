@@ -795,6 +795,22 @@ class ArbitratorLogScenarioTest : public WitnessLogScenarioTest {
     EXPECT_EQ(get_view().get_generation() > 1, is_new_generation_expected);
   }
 
+  // A has every commit in its memory. No primary is left that the next arbitrator could follow.
+  void expect_takeover_from_memory() {
+    Call write = commit_write();
+    pause_nodes({kA});
+    wait_until_removed({kA});
+    run_for(5ms);
+    ASSERT_TRUE(get_view().get_group(kA).is_witnessed_by_arbitrator());
+    crash_nodes({kB, kArbitratorId});
+    release_frames();
+    start_nodes({kB, kArbitratorId});
+    resume_nodes(first_side_);
+    run_for(3s);
+    ASSERT_EQ(get_view().get_generation(), 1);
+    EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+  }
+
   void declare_serving_rack_stopped() {
     run_for(3s);
     EXPECT_EQ(to_string(cluster_->get_operator().run_command(
@@ -900,6 +916,28 @@ TEST_P(ArbitratorLogScenarioTest, ArbitratorWithFullSharedMemoryProvesNoEndOfIts
   EXPECT_EQ(get_view().get_generation(), 2);
   run_for(2s);
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
+TEST_P(ArbitratorLogScenarioTest, FilesOfAReleasedLogDoNotInvalidateAnEmptyTail) {
+  commit_without_rack(1);
+  get_simulation().pause_thread({kArbitratorId, kWitnessStoreLane}, kIndefinitely);
+  resume_nodes({kA});
+  wait_until("the release", [&] { return list_witnesses().empty(); });
+  run_for(1s);
+  ASSERT_GT(count_witness_files(kArbitratorId), 0);
+  intercept_frames<StreamStart>(FrameAction::kHold, match_receiver(kArbitratorId));
+  expect_takeover_from_memory();
+}
+
+TEST_P(ArbitratorLogScenarioTest, HolderOfOneLogProvesThatItAcknowledgedNothingOfAnotherGroup) {
+  commit_without_rack(2);
+  lose_backfill_requests();
+  resume_nodes({kA});
+  wait_until("the release", [&] { return list_witnesses().empty(); });
+  run_for(1s);
+  ASSERT_TRUE(contains_member(get_view().groups[1].list_log_holders(), get_view().arbitrator));
+  intercept_frames<InstallView>(FrameAction::kHold, match_receiver(kArbitratorId));
+  expect_takeover_from_memory();
 }
 
 TEST_P(ArbitratorLogScenarioTest, MalformedSharedMemoryIsDiscarded) {
