@@ -1,9 +1,17 @@
-# MEMB133: a recovery although the restarted arbitrator may have the group's log (open)
+# MEMB133: a restarted arbitrator cannot prove that it acknowledged nothing (fixed)
 
 - **Found by:** the simulator, with seed 870000874 on 5e181f6: 1 of 2,000 new seeds. It has not been tried on real processes.
-- **Symptom:** the monitor reports a needless cluster recovery. Node 1 crashed, and the arbitrator crashed 50 µs after the view that made it the witness of that group.
-  It restarted, and 50 ms later the group's other node crashed too. Both replicas had then lost their memory.
-- **Suspected cause:** the arbitrator's worker had not installed that view, so it left no tail for the group. It held another group's log, so it had no `IdleMarker` either.
-  Whether its successor had reached the primary, or the monitor expects too much, has not been established.
-- **Attempts:** none; it was found last. A marker for each group instead of each worker may fix it.
-- **Test:** `test_failed_seed_passes`. Any change of the product makes the seed a different run.
+- **Symptom:** the monitor reports a needless cluster recovery. Node 1 crashed, the arbitrator crashed 50 µs after the view that made it the witness of that group,
+  and the group's other node crashed before the next arbitrator had read its files.
+- **Cause:** the arbitrator had installed that view, and left an empty tail in shared memory, which proves that it acknowledged nothing. It had released a log of the same
+  group 6 ms earlier, and the files were still on its disk. `WitnessLog::restore_pieces` took a tail that precedes stored pieces for an outdated one, and dropped the proof.
+- **Effect:** a real breach of P1, though not in that seed. There both replicas had lost their memory and no witness had the last commits, so the fixed cluster also recovers, after
+  both nodes have tried their disks. If the first node is only paused, it has every commit, and the recovery discarded acknowledged ones.
+- **Fix:** an empty tail of the current generation keeps its proof, as it already did without such files. The files hold only committed records, and the tail is still
+  ignored until the process has installed its writer's view.
+- **Twin:** the cause that was first suspected is real too. A worker that held one group's log had no `IdleMarker`, so it left no proof for another group whose witness it had become
+  without its knowledge. The marker now has an entry for each group. The monitor does not model markers, so only the scenario detects this case.
+- **Limits:** the proof still needs the arbitrator's host to keep running. A crash between the removal and the creation of the marker leaves no proof, never a false one.
+- **Cost:** each worker of the arbitrator rewrites a small file in shared memory when it gains or releases a group's log.
+- **Tests:** `FilesOfAReleasedLogDoNotInvalidateAnEmptyTail` and `HolderOfOneLogProvesThatItAcknowledgedNothingOfAnotherGroup` in `ArbitratorLogScenarioTest`.
+  Each ends in a cluster recovery without its fix. `test_seed_of_memb133_passes` runs the seed, which any change of the product makes a different run.
