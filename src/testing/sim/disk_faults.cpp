@@ -203,7 +203,7 @@ bool FaultInjector::corrupt_file_of_running_node(NodeId target) {
   return true;
 }
 
-void FaultInjector::repair_last_disk(NodeId node) {
+void FaultInjector::schedule_last_disk_repair(NodeId node) {
   if (!damaged_file_ || damaged_file_->node != node || !simulation_.is_running(node) ||
       std::exchange(damaged_file_->incarnation, simulation_.get_incarnation(node)) ==
           simulation_.get_incarnation(node)) {
@@ -215,11 +215,28 @@ void FaultInjector::repair_last_disk(NodeId node) {
     return disks.size() == 1 && disks.front().node == node;
   };
   const auto& views = monitor_.get_views();
-  if (std::none_of(views.find(file.view), views.end(), counts_only_that_disk) ||
-      simulation_.sum_counters()["damaged_files_total"] > file.detection_count) {
+  damaged_file_->is_repairable |=
+      std::any_of(views.find(file.view), views.end(), counts_only_that_disk) &&
+      simulation_.sum_counters()["damaged_files_total"] <= file.detection_count;
+  if (file.is_repairable) {
+    simulation_.get_scheduler().schedule_after(
+        1s, [this, process = Member{node, file.incarnation}] { repair_last_disk(process); });
+  }
+}
+
+void FaultInjector::repair_last_disk(Member process) {
+  const NodeId node = process.node;
+  const DamagedFile& file = damaged_file_.value();
+  if (!simulation_.is_running(node) || simulation_.get_incarnation(node) != process.incarnation ||
+      cluster_.is_retired(node)) {
+    return;
+  }
+  if (const GroupView& group = monitor_.get_view().get_group(node);
+      monitor_.is_live(node) && !group.is_promoting && !group.is_offline()) {
     return;
   }
   spdlog::info("repair {} of node {}", file.name, node);
+  simulation_.crash_process(node);
   Disk& disk = simulation_.get_disk(node);
   const DiskImage image = disk.get_image();
   const auto current = image.find(file.name);
@@ -230,6 +247,8 @@ void FaultInjector::repair_last_disk(NodeId node) {
     disk.overwrite_file(file.name, *offset, file.content.substr(*offset, 1));
   }
   damaged_file_->detection_count = -1;  // Repairs it only once.
+  damaged_file_->is_repairable = false;
+  cluster_.start_process(node);
   ++counters_["sim_repaired_files_total"];
 }
 

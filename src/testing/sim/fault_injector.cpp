@@ -87,7 +87,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const std::set<std::string>& faul
   });
   for (const NodeId node : cluster.list_processes()) {
     simulation_.get_disk(node).set_observer([this, node](DiskOperation operation, const auto&) {
-      repair_last_disk(node);
+      schedule_last_disk_repair(node);
       const bool is_common =
           operation == DiskOperation::kWrite || operation == DiskOperation::kSync;
       if (awaits_trigger_ && random_.draw_bool(is_common ? 0.001 : 0.01)) {

@@ -61,6 +61,7 @@ class FaultInjector {
     std::string name;
     std::string content;
     std::optional<std::size_t> flipped_offset;  // Absent if the file was removed.
+    bool is_repairable = false;
   };
 
   struct FaultType {
@@ -157,9 +158,12 @@ class FaultInjector {
   void restore_current_disk();
   bool corrupt_file(NodeId target);
   bool corrupt_file_of_running_node(NodeId target);
-  // Reverts that damage when `node` restarts, if it is still undetected and later faults have made
-  // its disk the only counted one of its group. Call it before each disk operation.
-  void repair_last_disk(NodeId node);
+  // Schedules repair_last_disk when `node` restarts, if that damage was undetected when later
+  // faults made its disk the only counted one of its group. Call it before each disk operation.
+  void schedule_last_disk_repair(NodeId node);
+  // Reverts the damage and restarts the node if `process` still does not serve. One that serves
+  // keeps the damaged disk, so that the checks see any wrong data.
+  void repair_last_disk(Member process);
   bool make_block_unreadable(NodeId target);
 
   Cluster& cluster_;
