@@ -32,7 +32,7 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | Real-process tests of HIST12, RES15, RES14, DOC1, DOC4, DOC6 and DOC9 | Deleted or skipped with their fixes | Restored; those that still fail are expected to |
 | Real-process tests of HIST9, MEMB22, MEMB23, MEMB26, MEMB40 and DISK4 | Replaced by simulated ones | Open. The checkers of the partition tests cover HIST9 |
 | `survivor_faults.cpp` | Within 1 s of a heal, the client waits 1 s instead of 250 ms | Kept: it replaces a wait of 2 s before the write (TEST14) |
-| `repair_last_disk` | Reverts undetected damage of a group's only counted disk at its restart | Open. A node that served from that damaged disk would go unnoticed |
+| `repair_last_disk` | Reverts undetected damage of a group's only counted disk at its restart | It now does so only if that node does not serve after 1 s |
 | `draw_sides` | A joining or retiring node no longer connects the sides of a short split | Kept: the checker of P5 needs two separate sides |
 | `test_saturated_link.py` | Lost the check that the pause caused a suspension | Restored, and it requires further commits |
 | `expect_service_without_loss` | Took the expected generation from the view | Each test states whether the generation ends, also with `expect_service_with` |

@@ -219,7 +219,7 @@ TEST_P(DeclarationTest, RecoveryFallsBackToAnEarlierGeneration) {
   // The arbitrator's log would extend the disk of node 1 beyond `lost_epoch`.
   auto image = cluster.get_disk(0).get_image();
   std::erase_if(image, [](const auto& file) { return file.first.starts_with("witness."); });
-  cluster.get_disk(0).set_image(std::move(image));
+  cluster.get_disk(0).set_image(image);
   cluster.start_nodes({0, 1});
   follow_advice(cluster, 1, "2");
   EXPECT_TRUE(is_epoch_lost(cluster.get_view(1).restart_epochs, lost_epoch));

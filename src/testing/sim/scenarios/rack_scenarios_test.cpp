@@ -295,7 +295,7 @@ TEST_P(RackScenarioTest, DrainedRackTakesOverAfterACrashOfTheArbitrator) {
   cut_power(second_side_);
   start_nodes(first_side_);
   declare_stopped(kA, second_side_);
-  expect_service_without_loss(write);
+  expect_service_without_loss(write, /*is_new_generation_expected=*/true);
 }
 
 TEST_P(RackScenarioTest, DeclarationOfTheArbitratorEndsTheWaitAfterADrainOfTheRack) {
