@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kReplicaReplyTimeout = 1ms;
 // After this time, it probes every source of every silent group, without the collector.
 constexpr Duration kRoundTimeout = 10ms;
+// Rounds pause for the excess of their mean duration over this, to spare overloaded workers.
+constexpr Duration kSlowRoundDuration = 5ms;
 // Up to this number of other groups, probes cost no more than a request to the collector.
 constexpr std::size_t kMaxDirectGroupCount = 2;
 
@@ -174,9 +176,14 @@ void LivenessGuard::complete_round() {
 
 TimePoint LivenessGuard::poll(TimePoint now) {
   if (is_complete(started_round_)) {
-    if (!std::exchange(is_round_requested_, false)) {
+    if (!is_round_requested_) {
       return kNever;
     }
+    const TimePoint earliest_time = start_time_ + 2 * mean_duration_ - kSlowRoundDuration;
+    if (mean_duration_ > kSlowRoundDuration && now < earliest_time) {
+      return earliest_time;
+    }
+    is_round_requested_ = false;
     ++started_round_;
     start_probing(now);
   } else if (now >= retry_time_) {
