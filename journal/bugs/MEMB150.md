@@ -8,6 +8,8 @@
   witnesses' files. The recovery waits while one of them makes progress.
 - **Twin:** after the declaration of a group's live nodes, no watermark may show that the remaining disk is outdated. That disk is extended too, and
   the recovery takes the last epoch that every group restores.
+- **Second twin,** found by the tester of this fix (a model): a declared peer that ran with an empty disk counted as a disk of its group, so nothing was
+  fetched, and 500 of 1,000 durable rows were lost. A declared node no longer counts (`test_empty_disk_of_a_declared_peer_does_not_hide_the_witness_log`).
 - **Limit:** after a power loss the files can end before the durable epoch. The cluster then waits as before, and a declaration loses less.
   The forecast of a declaration uses the disks as they are, so it can name an earlier epoch than the one that is recovered.
 - **Cost:** such a recovery restores every disk twice, and waits 1 s after the last fetched record.

@@ -7,3 +7,4 @@
 - **Twins:** if a declaration names such a node, its prompt says to keep the disk.
 - **Cost:** none.
 - **Test:** `test_printed_command_omits_the_nodes_of_an_offline_group`.
+- **Remainder:** the tester of the fix (a model) saw `status` still name them after `cluster stop`, with an absent replica and an empty peer in the only online group.

@@ -53,6 +53,24 @@ def test_absent_node_replaces_its_peer_after_a_cluster_stop(start_cluster, node_
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 
+def test_empty_disk_of_a_declared_peer_does_not_hide_the_witness_log(start_cluster):
+    cluster = start_cluster(node_count=2)
+    client = open_client(cluster)
+    key = client.find_key(0)
+    cluster.wait_for_durable_epochs()
+    cluster.kill_nodes(2)
+    cluster.wait_for_durable_epochs()
+    client.require("upsert", "balance", key, 7)
+    cluster.run_command("cluster", "stop")
+    for node_id in (ARBITRATOR, 1):
+        cluster.wait_for_exit(node_id)
+    cluster.erase_disks(1)
+    cluster.start_nodes(ARBITRATOR, 1, 2)
+    cluster.wait_for_status(lambda status: (status.get("blocked") or {}).get("command"), "advice")
+    cluster.run_command("cluster", "declare-stopped", "--node", 1, "--yes")
+    assert client.wait_until_ok("read", "balance", key).values == ["7"]
+
+
 def test_replacement_of_the_arbitrator_keeps_its_witness_log(start_cluster):
     """Follows "Replacing the arbitrator" in docs/runbook.md."""
     cluster = start_cluster(settings={"replication.retained_log_bytes": "16KiB",

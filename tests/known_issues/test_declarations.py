@@ -3,14 +3,16 @@
 import concurrent.futures
 import itertools
 import os
+import re
 import signal
+import subprocess
 import threading
 import time
 
 import pytest
 
 from fault.test_saturated_link import enter_router_namespace
-from gateway.sessions import open_connection
+from gateway.sessions import load_items, open_connection
 from gateway.test_discarded_history import (declare_stopped, fail_over_to_second_rack,
                                             isolate_second_rack)
 from harness.cluster import ARBITRATOR
@@ -68,6 +70,55 @@ def test_gateway_serves_after_a_discarded_user_change(start_cluster):
         fail_over_to_second_rack(cluster)
         time.sleep(5)
         server.run_psql("INSERT INTO item VALUES (1)")
+
+
+def kill_node_during_declaration(cluster, node_id, should_restart=False):
+    """Declare the first rack and the arbitrator stopped, and kill the node at the next view."""
+    wait_until(lambda: (cluster.get_status()["blocked"] or {}).get("command"), "the advice")
+    command = cluster.make_command("cluster", "declare-stopped", "--node", "0,1,3", "--yes",
+                                   "--timeout", 4)
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL) as declaration:
+        log_path = cluster.get_log_path(node_id)
+        while declaration.poll() is None and not re.search(r"view \d{6}", log_path.read_text()):
+            time.sleep(0.0005)
+        cluster.kill_nodes(node_id)
+        if should_restart:
+            cluster.start_nodes(node_id)
+
+
+@pytest.mark.xfail(reason="MEMB176: the arbitrator uses witness files of a discarded history")
+def test_declared_arbitrator_returns_during_a_declaration(start_cluster):
+    cluster = start_cluster(node_count=4, partitionable=True)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server:
+        load_items(server, 100)
+        isolate_second_rack(cluster)
+        server.run_psql("UPDATE item SET kind = 2")
+        cluster.wait_for_durable_epochs(5)
+    cluster.pause_and_kill_nodes(ARBITRATOR, 1, 3)
+    cluster.network.heal()
+    kill_node_during_declaration(cluster, 4)
+    cluster.start_nodes(ARBITRATOR, 1, 3)
+    time.sleep(5)
+    log = cluster.get_log_path(ARBITRATOR).read_text()
+    cluster.kill_nodes(ARBITRATOR)
+    assert "check failed" not in log
+
+
+@pytest.mark.xfail(reason="MEMB177: the declared arbitrator becomes a witness",
+                   raises=AssertionError)
+def test_node_restarts_during_a_declaration(start_cluster):
+    cluster = start_cluster(node_count=4)
+    cluster.wait_until_healthy()
+    cluster.wait_for_durable_epochs(5)
+    cluster.pause_and_kill_nodes(ARBITRATOR, 1, 3)
+    kill_node_during_declaration(cluster, 2, should_restart=True)
+    for _ in range(2):
+        time.sleep(3)
+        if advice := (cluster.get_status()["blocked"] or {}).get("command"):
+            cluster.run_command("cluster", "declare-stopped", "--node", advice.split()[-1], "--yes",
+                                "--timeout", 5, check=False)
+    assert cluster.get_status()["serving"]
 
 
 def insert_rows(server, row_ids, epochs, stop_event):

@@ -238,7 +238,11 @@ std::vector<NodeId> list_extensible_disks(const ClusterFacts& facts, const DiskS
                                           Epoch restart_epoch) {
   const View& view = facts.get_view();
   const std::vector<GroupId> uncovered = list_uncovered_groups(facts, summaries, restart_epoch);
-  const auto has_summary = [&](Member member) { return summaries.contains(member.node); };
+  // A declared node that answers may have an empty disk.
+  const auto has_summary = [&](Member member) {
+    return summaries.contains(member.node) &&
+           !facts.get_recovery_evidence().declared_stopped[member.node.value];
+  };
   std::vector<NodeId> nodes;
   for (const auto& [node, summary] : summaries) {
     const GroupView& group = view.get_group(node);
