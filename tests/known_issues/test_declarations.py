@@ -99,7 +99,10 @@ def test_declared_arbitrator_returns_during_a_declaration(start_cluster):
     cluster.network.heal()
     kill_node_during_declaration(cluster, 4)
     cluster.start_nodes(ARBITRATOR, 1, 3)
-    time.sleep(5)
+    time.sleep(3)
+    cluster.run_command("cluster", "declare-stopped", "--node", 4, "--yes", "--timeout", 4,
+                        check=False)
+    time.sleep(2)
     log = cluster.get_log_path(ARBITRATOR).read_text()
     cluster.kill_nodes(ARBITRATOR)
     assert "check failed" not in log
