@@ -89,3 +89,20 @@ runs on a quiet host, with `scripts/benchmark.sh --subscribers 1000000 --rate 25
 |---|---|---|
 | `telco` | 3.38, 3.28, 2.90 | 3.14, 3.38, 3.06 |
 | `charging` | 5.47, 5.06, 5.31 | 5.28, 4.67, 5.12 |
+
+## 427abda and e046031
+
+Three alternating runs with 1 million subscribers, at most 0.8% steal time and no error. The rates ran for 3 s each, and the faults hit the leader
+at 250,000 tx/s.
+
+| Milliseconds | 427abda | e046031 |
+|---|---|---|
+| Worst p99 of `telco` at 250,000 tx/s | 1.40, 1.38, 1.34 | 3.58, 3.82, 2.90 |
+| At 1,000,000 tx/s | 1.52, 1.53, 1.47 | 4.48, 5.09, 3.98 |
+| At 2,000,000 tx/s | 2.72, 2.38, 2.98 | 7.81, 6.59, 5.41 |
+| Worst p99 of `charging` at 250,000 tx/s | 1.91, 1.93, 1.60 | 5.31, 4.22, 3.60 |
+| Stall of a kill | 19, 17, 17 | 24, 28, 28 |
+| Stall of a 300 ms pause | 40, 37, 38 | 47, 40, 44 |
+| Stall of a rack's pause | 52, 50, 55 | 93, 84, 62 |
+
+The whole run took 4% more CPU time. Most of the added latency is that of HIST10.

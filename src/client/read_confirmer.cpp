@@ -115,6 +115,7 @@ void ReadConfirmer::poll() {
 }
 
 // Passes the reply on if it is confirmed, and otherwise a refusal that makes the dispatcher retry.
+// The caller sees that refusal's status only if the timeout ends the retries.
 void ReadConfirmer::release_reply(Backup& backup, HeldReply reply) {
   const ReadTicket& confirmed = backup.last_confirmation.ticket;
   const bool is_confirmed =
@@ -126,7 +127,8 @@ void ReadConfirmer::release_reply(Backup& backup, HeldReply reply) {
     reply.execute_reply = encode_to_string(
         Refusal{Decoder(reply.execute_reply).read<RequestId>(),
                 RefusalReason::kInterrupted,
-                {ErrorCode::kUnavailable, "the partition's backup did not confirm the read"}});
+                {ErrorCode::kDeadlineExceeded,
+                 "the partition's backup did not confirm the read before the timeout"}});
   }
   dispatcher_.handle_message(
       {.sender = reply.sender,
