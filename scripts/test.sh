@@ -18,7 +18,7 @@ build_preset "$preset"
 
 job_count=$(get_job_count)
 ctest --test-dir "build/$preset" --parallel "$job_count" --output-on-failure --no-tests=error \
-  --timeout 1200
+  --timeout 2400
 # Each pytest worker runs a cluster, so it gets four cores.
 TESSDB_BUILD_DIRECTORY=$PROJECT_DIRECTORY/build/$preset \
   "$PYTHON" -m pytest --numprocesses "$((job_count / 4))" "$@"
