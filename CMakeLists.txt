@@ -35,6 +35,13 @@ if(TESSDB_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
   find_package(benchmark REQUIRED)
+  # The tests that run many seeds of the simulator each use a quarter of the cores.
+  include(ProcessorCount)
+  ProcessorCount(core_count)
+  math(EXPR seed_job_count "${core_count} / 4")
+  if(seed_job_count LESS 2)
+    set(seed_job_count 2)
+  endif()
 endif()
 
 file(GLOB component_lists CONFIGURE_DEPENDS

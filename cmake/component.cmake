@@ -3,9 +3,9 @@
 #   NAME_test     one GoogleTest program of all *_test.cpp files
 #   one program for each *_benchmark.cpp and each *_fuzz.cpp file
 # main.cpp is left to the caller. LONG_TESTS marks tests that run long and start no thread: CTest
-# runs them in parallel shards, and not under TSan.
+# does not run them under TSan. For TEST_SHARDS and SLOWEST_TESTS, see tessdb_add_sharded_test.
 function(tessdb_add_component name)
-  cmake_parse_arguments(ARG "LONG_TESTS" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "LONG_TESTS" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS;SLOWEST_TESTS" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   foreach(kind test benchmark fuzz)
     set(${kind}_sources ${sources})
@@ -23,10 +23,10 @@ function(tessdb_add_component name)
     # Optimizing test bodies costs more compile time than it saves in run time.
     target_compile_options(${name}_test PRIVATE -O0)
     target_link_libraries(${name}_test PRIVATE tessdb_${name} ${ARG_TEST_DEPENDS} GTest::gmock_main)
-    if(NOT ARG_LONG_TESTS)
+    if(NOT ARG_TEST_SHARDS)
       add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-    elseif(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize=thread")
-      tessdb_add_sharded_test(${name}_test 21)  # Odd, to spread the larger parameter.
+    elseif(NOT (ARG_LONG_TESTS AND CMAKE_CXX_FLAGS MATCHES "-fsanitize=thread"))
+      tessdb_add_sharded_test(${name}_test ${ARG_TEST_SHARDS} ${ARG_SLOWEST_TESTS})
     endif()
   endif()
   if(TESSDB_BUILD_TESTS)
@@ -38,12 +38,22 @@ function(tessdb_add_component name)
   endif()
 endfunction()
 
-# Defines `shard_count` tests, each of which runs a share of the GoogleTest program `program`.
+# Defines `shard_count` tests, each of which runs a share of the GoogleTest program `program`. An odd
+# count spreads the larger parameter. Each further argument is a GoogleTest pattern whose tests leave
+# the shards and form a test of their own. CTest starts those first, and then the shards.
 function(tessdb_add_sharded_test program shard_count)
+  foreach(pattern IN LISTS ARGN)
+    string(REGEX REPLACE "[*./]" "" suffix ${pattern})
+    add_test(NAME ${program}_${suffix} COMMAND ${program} --gtest_filter=${pattern}
+             WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_tests_properties(${program}_${suffix} PROPERTIES COST 300)
+  endforeach()
+  list(JOIN ARGN ":" excluded_patterns)
   math(EXPR last_index "${shard_count} - 1")
   foreach(index RANGE ${last_index})
-    add_test(NAME ${program}_${index} COMMAND ${program} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-    set_tests_properties(${program}_${index} PROPERTIES
+    add_test(NAME ${program}_${index} COMMAND ${program} --gtest_filter=*-${excluded_patterns}
+             WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_tests_properties(${program}_${index} PROPERTIES COST 100
       ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()

@@ -15,11 +15,14 @@ handle_help_option() {
   fi
 }
 
-# Prints $TESSDB_JOBS, or the number of parallel jobs that the cores and 1.5 GiB per job allow.
+# Usage: get_job_count [MEMORY_DIVISOR]. Prints $TESSDB_JOBS, or the number of parallel jobs that the
+# cores and 1.5 GiB per job allow, given the available memory divided by MEMORY_DIVISOR.
+# shellcheck disable=SC2120  # .ci/run passes the argument.
 get_job_count() {
   local core_count memory_job_count
   core_count=$(nproc)
-  memory_job_count=$(awk '/^MemAvailable:/ { print int($2 / 1572864) + 1 }' /proc/meminfo)
+  memory_job_count=$(awk -v divisor="${1:-1}" \
+    '/^MemAvailable:/ { print int($2 / divisor / 1572864) + 1 }' /proc/meminfo)
   echo "${TESSDB_JOBS:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
 }
 
@@ -33,6 +36,22 @@ build_preset() {
   fi
   cmake --build "$PROJECT_DIRECTORY/build/$preset" --parallel "$(get_job_count)" \
     --target "${@:-all}" >&2
+}
+
+# Usage: run_ctest PRESET
+run_ctest() {
+  ctest --test-dir "build/$1" --parallel "$(get_job_count)" --output-on-failure --no-tests=error \
+    --timeout 2400
+}
+
+# Usage: run_pytest PRESET [PYTEST_ARGUMENT...]. Each worker runs a cluster, so it gets four cores.
+run_pytest() {
+  TESSDB_BUILD_DIRECTORY=$PROJECT_DIRECTORY/build/$1 \
+    "$PYTHON" -m pytest --numprocesses "$(($(get_job_count) / 4))" "${@:2}"
+}
+
+list_fuzz_targets() {
+  find "$PROJECT_DIRECTORY/src" -name '*_fuzz.cpp' -exec basename --suffix=.cpp {} + | sort
 }
 
 # Builds build/release/tessdb twice: first to record a profile of the workloads, and then optimized

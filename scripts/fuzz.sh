@@ -27,7 +27,7 @@ cd "$PROJECT_DIRECTORY"
 duration_seconds=${1:-60}
 targets=("${@:2}")
 if ((${#targets[@]} == 0)); then
-  mapfile -t targets < <(find src -name '*_fuzz.cpp' -exec basename --suffix=.cpp {} + | sort)
+  mapfile -t targets < <(list_fuzz_targets)
 fi
 
 install_packages "${BUILD_PACKAGES[@]}" "${FUZZ_PACKAGES[@]}"

@@ -15,10 +15,5 @@ fi
 cd "$PROJECT_DIRECTORY"
 install_packages "${BUILD_PACKAGES[@]}" "${TEST_PACKAGES[@]}"
 build_preset "$preset"
-
-job_count=$(get_job_count)
-ctest --test-dir "build/$preset" --parallel "$job_count" --output-on-failure --no-tests=error \
-  --timeout 2400
-# Each pytest worker runs a cluster, so it gets four cores.
-TESSDB_BUILD_DIRECTORY=$PROJECT_DIRECTORY/build/$preset \
-  "$PYTHON" -m pytest --numprocesses "$((job_count / 4))" "$@"
+run_ctest "$preset"
+run_pytest "$preset" "$@"

@@ -6,12 +6,13 @@ endif()
 
 add_custom_target(mutants)
 add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
-set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants)
+set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants COST 500)
 
 # Replaces ORIGINAL with REPLACEMENT in SOURCE. The test passes if a seed with the fault classes
-# FAULTS fails with a description that starts with the regular expression EXPECTED.
+# FAULTS fails with a description that starts with the regular expression EXPECTED. RARE marks a bug
+# that needs hundreds of seeds, which then run in parallel.
 function(tessdb_add_mutant name)
-  cmake_parse_arguments(ARG "" "SOURCE;ORIGINAL;REPLACEMENT;FAULTS;EXPECTED" "" ${ARGN})
+  cmake_parse_arguments(ARG "RARE" "SOURCE;ORIGINAL;REPLACEMENT;FAULTS;EXPECTED" "" ${ARGN})
   set(source ${PROJECT_SOURCE_DIR}/src/${ARG_SOURCE})
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/mutate_source.cmake)
   add_custom_command(
@@ -27,9 +28,13 @@ function(tessdb_add_mutant name)
                               PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   target_link_libraries(mutant_${name} PRIVATE tessdb_sim)
   add_dependencies(mutants mutant_${name})
+  set(job_count 1)
+  if(ARG_RARE)
+    set(job_count ${seed_job_count})
+  endif()
   add_test(NAME mutant_${name} COMMAND mutant_${name}
-           --seed 1 --count 1000 --jobs 1 --max-failures 10 --faults ${ARG_FAULTS})
-  set_tests_properties(mutant_${name} PROPERTIES
+           --seed 1 --count 1000 --jobs ${job_count} --max-failures 10 --faults ${ARG_FAULTS})
+  set_tests_properties(mutant_${name} PROPERTIES COST 200
     FIXTURES_REQUIRED mutants PASS_REGULAR_EXPRESSION "failed: ${ARG_EXPECTED}")
 endfunction()
 
@@ -89,7 +94,7 @@ tessdb_add_mutant(unvalidated_reference
   FAULTS delay,pause
   EXPECTED "serializability")
 
-tessdb_add_mutant(unlocked_id
+tessdb_add_mutant(unlocked_id RARE
   SOURCE engine/transaction/outcome_service.cpp
   ORIGINAL "prepares.get_holders(hash_identity(identity)).empty()"
   REPLACEMENT "true"
@@ -110,28 +115,28 @@ tessdb_add_mutant(unnoticed_range_removal
   FAULTS pause
   EXPECTED "ranges")
 
-tessdb_add_mutant(unconfirmed_term
+tessdb_add_mutant(unconfirmed_term RARE
   SOURCE client/read_confirmer.cpp
   ORIGINAL "confirmed.batch_number >= reply.ticket.batch_number"
   REPLACEMENT "true"
   FAULTS partition,pause
   EXPECTED "P4: a read")
 
-tessdb_add_mutant(uncommitted_version
+tessdb_add_mutant(uncommitted_version RARE
   SOURCE engine/transaction/outcome_service.cpp
   ORIGINAL "read_version > make_row_version(*commit)"
   REPLACEMENT "false"
   FAULTS partition,pause
   EXPECTED "P[34]: a read")
 
-tessdb_add_mutant(ignored_seal
+tessdb_add_mutant(ignored_seal RARE
   SOURCE engine/transaction/participant/participant.cpp
   ORIGINAL "decisions.find(attempt)"
   REPLACEMENT "decisions.end()"
   FAULTS offline
   EXPECTED "P3")
 
-tessdb_add_mutant(ignored_return
+tessdb_add_mutant(ignored_return RARE
   SOURCE cluster/membership/recovery_planner.cpp
   ORIGINAL "restart_epoch < seal.resume_epoch"
   REPLACEMENT "true"
