@@ -53,6 +53,11 @@ def test_absent_node_replaces_its_peer_after_a_cluster_stop(start_cluster, node_
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 
+def advises_declaration_of_the_empty_disk(status):
+    blocker = status.get("blocked") or {}
+    return "is an old copy" in blocker.get("reason", "") and blocker["command"].endswith("--node 1")
+
+
 def test_empty_disk_of_a_declared_peer_does_not_hide_the_witness_log(start_cluster):
     cluster = start_cluster(node_count=2)
     client = open_client(cluster)
@@ -66,8 +71,10 @@ def test_empty_disk_of_a_declared_peer_does_not_hide_the_witness_log(start_clust
         cluster.wait_for_exit(node_id)
     cluster.erase_disks(1)
     cluster.start_nodes(ARBITRATOR, 1, 2)
-    cluster.wait_for_status(lambda status: (status.get("blocked") or {}).get("command"), "advice")
-    cluster.run_command("cluster", "declare-stopped", "--node", 1, "--yes")
+    # Until all three processes answer, the advice concerns the missing quorum.
+    cluster.wait_for_status(advises_declaration_of_the_empty_disk, "the advice")
+    result = cluster.run_command("cluster", "declare-stopped", "--node", 1, "--yes")
+    assert "withdrawn" not in result.stderr
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 

@@ -526,8 +526,14 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     }
     const RecoveryForecast recovery = forecast_recovery(collect_facts(now), declared_);
     const Epoch expected = forecast_.value().min_restart_epoch.value_or(recovery.durable_epoch);
-    const Epoch restart_epoch = recovery.restart_epoch.value_or(kNoRecovery);
-    if (restart_epoch < expected) {
+    Epoch restart_epoch = recovery.restart_epoch.value_or(kNoRecovery);
+    // The nodes report their disks anew in each view, and the planner waits for them as well.
+    if (restart_epoch >= expected) {
+      disk_report_deadline_ = kNever;
+    } else if (!recovery.are_disks_known && now < disk_report_deadline_) {
+      disk_report_deadline_ = std::min(disk_report_deadline_, now + settings_.recovery_delay);
+      restart_epoch = kNoRecovery;
+    } else {
       return make_error(
           ErrorCode::kConflict,
           "the remaining disks restore only epoch {}; expected {}, so this loss needs "
@@ -609,6 +615,8 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   ViewNumber first_view_;
   std::uint32_t generation_ = 0;
   std::optional<DeclarationForecast> forecast_;
+  // Until then, a forecast below the confirmed epoch waits for the missing disk reports.
+  TimePoint disk_report_deadline_ = kNever;
 };
 
 }  // namespace

@@ -35,7 +35,8 @@ RecoveryForecast forecast_recovery(const ClusterFacts& facts, const std::vector<
   published.insert(published.end(), declared.begin(), declared.end());
   const ClusterFacts declared_facts(view, facts.get_proposer(), std::move(nodes));
 
-  RecoveryForecast forecast{.durable_epoch = choose_restart_epoch(view, disks)};
+  RecoveryForecast forecast{.durable_epoch = choose_restart_epoch(view, disks),
+                            .are_disks_known = are_disks_known};
   const std::optional<GroupId> lost_group = find_lost_group(declared_facts);
   if (!lost_group || disks.empty()) {
     return forecast;

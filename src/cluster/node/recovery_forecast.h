@@ -10,6 +10,8 @@ struct RecoveryForecast {
   std::optional<Epoch> restart_epoch;
   Epoch durable_epoch;      // The last one that the disk of a fenced data node knows.
   std::string wait_reason;  // Empty until every running node has reported its disk.
+  // If false, a running node has yet to report its disk, which may raise `restart_epoch`.
+  bool are_disks_known = true;
 };
 
 // Plans a recovery as if the proposer of `facts` had declared `declared` stopped.
