@@ -16,13 +16,17 @@
   key becomes one exact lookup for each length, and an insert or a write of a unique key looks for duplicates in the same way.
   All forms of a key have one footprint; without that, seed 7105 of the test got a false 40001.
 - **Regression:** a tester (a model) found that this scan failed every statement while a group was offline, and one at a failover.
-  An aborted scan is now repeated. After one that lacked a group, statements use only the cluster's three forms, and repeat the scan in
-  the background.
-- **Not covered:** until that scan succeeds, a thread that first used the table during the outage has the original bug. The library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
+  An aborted scan is now repeated. After one that lacked a group, statements repeat the scan in the background.
+- **Second regression:** until that scan succeeded, they used only the cluster's three forms. A tester (a model) inserted a duplicate key
+  into a healthy cluster that way, after a `cluster stop`. They now assume that every length occurs. A primary key is first read in
+  its trimmed form, so that the rows of the other groups stay usable. A miss, an insert or another equality on a short value of such a
+  column fails with 57P03 if one of its forms belongs to the offline group.
+- **Not covered:** until then, an equality on a whole primary key finds only one row if several forms of that key are stored. The library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
   take two stored paddings of one value for duplicates.
 - **Cost:** in a table of an earlier release, a program with a `char(n)` key shorter than `n` is dependent, and a miss or an insert
   involves a second partition. If a key or index has a `char` column, the first statement of each gateway thread waits for one scan.
   If that finds padded values, no index range uses their column, and an inserted row can take further requests.
 - **Test:** `tests/gateway/test_old_keys.py`, which restores a backup that combines `varchar` rows with a `char` schema.
   `test_partly_padded_values_match_postgres` compares random statements with PostgreSQL, and fails without the fix in SQL.
-  `test_new_gateway_serves_old_char_table_while_a_group_is_offline` covers the regression.
+  `test_new_gateway_serves_old_char_table_while_a_group_is_offline` covers the regression, and
+  `test_padded_key_is_found_by_the_first_statement_after_an_outage`, which fails without its fix, the second one.

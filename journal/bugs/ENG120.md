@@ -5,6 +5,6 @@
 - **Cause:** a timeout reports the request's last refusal. After 15 ms without the backup's confirmation, the client refuses its own read in
   order to send it again, and that refusal had the code `kUnavailable`.
 - **Fix:** it has the code `kDeadlineExceeded`, which is 57014 in SQL.
-- **Twins:** a timeout that follows a node's refusal still reports that refusal, such as 57P03 or 53000.
+- **Twins:** [ENG130](ENG130.md).
 - **Cost:** none.
 - **Test:** `ReadTimeoutScenarioTest`, in which 9 of 16 reads have another code without the fix.

@@ -19,6 +19,8 @@ class CatalogCache {
   [[nodiscard]] bool is_valid() const {
     return revision_ != 0 && fetch_epoch_.generation >= context_.latest_epoch.generation;
   }
+  // The next fetch replaces the catalog, whatever its version.
+  void invalidate_catalog() { fetch_epoch_ = {}; }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   // Increases whenever the catalog is replaced.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }

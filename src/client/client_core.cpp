@@ -87,7 +87,9 @@ void ClientCore::handle_message(const Message& message, TimePoint now) {
 void ClientCore::handle_admin_message(const Message& message) {
   ClientComponents& client = *components_;
   dispatch_message<ViewNotification>(message, [&](ViewNotification& notification) {
-    if (!client.views.install_view(std::move(notification.view))) {
+    const std::optional<View>& view = client.views.get_view();
+    const std::uint32_t previous_generation = view ? view->get_generation() : 0;
+    if (!client.views.install_view(message.sender.node, std::move(notification.view))) {
       return;
     }
     const Topology& topology = client.get_topology();
@@ -99,12 +101,26 @@ void ClientCore::handle_admin_message(const Message& message) {
     }
     client.router.handle_view_change();
     client.read_confirmer.handle_view_change();
+    if (view.value().get_generation() < previous_generation) {
+      discard_history(view.value().get_generation());
+    }
   });
   dispatch_message<EpochNotification>(message, [&](const EpochNotification& notification) {
     client.cluster_time.handle_notification(message.sender.node, notification, client.context.now);
     client.views.handle_notification(message.sender.node, notification);
     client.epochs.handle_notification(notification);
   });
+}
+
+void ClientCore::discard_history(std::uint32_t generation) {
+  ClientComponents& client = *components_;
+  client.context.latest_epoch = {generation, 0};
+  client.context.last_seen_epoch = client.context.durable_epoch = {};
+  client.catalog.invalidate_catalog();
+  client.sessions.close_sessions();
+  client.sequences.discard_cached_state();
+  client.dispatcher.fail_requests(
+      {ErrorCode::kUnavailable, "a declaration has discarded the history that this client used"});
 }
 
 void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
@@ -150,7 +166,7 @@ void ClientCore::cancel_calls() {
   for (int round = 0; round < kMaxRoundCount; ++round) {
     run_tasks();
     client.scheduler.run_batch();
-    client.dispatcher.cancel_requests();
+    client.dispatcher.fail_requests(client.context.closing_error);
     client.sequences.poll();
     client.epochs.poll();
   }

@@ -57,6 +57,8 @@ class ClientCore final : public Actor, public AsyncClient {
 
  private:
   void handle_admin_message(const Message& message);
+  // Drops all state that depends on the epochs of a history with generations above `generation`.
+  void discard_history(std::uint32_t generation);
   void run_tasks();
   // Precedes the start of new calls.
   void account_for_idle_time();

@@ -31,6 +31,15 @@ RequestId peek_request_id(const Message& answer) {
   return Decoder(answer.payload).read<RequestId>();
 }
 
+// Returns true if `refusal` says nothing about the state of the partition's primary in `view`.
+bool is_caused_by_failover(const Refusal& refusal, const View& view) {
+  if (refusal.reason == RefusalReason::kNotPrimary ||
+      refusal.reason == RefusalReason::kInterrupted) {
+    return refusal.status.get_code() == ErrorCode::kUnavailable;
+  }
+  return refusal.reason == RefusalReason::kNotServing && refusal.view != view.number;
+}
+
 }  // namespace
 
 Status make_malformed_reply_error(const Message& message) {
@@ -201,8 +210,9 @@ void Dispatcher::send_request(Slot& slot) {
     if (slot.route.is_offline && views_.confirm_view() && !expects_takeover) {
       fail_request(slot, make_offline_error(*views_.get_view(), slot.partition));
     } else if (slot.route.is_offline) {
-      slot.last_refusal =
-          std::make_unique<Status>(make_offline_error(*views_.get_view(), slot.partition));
+      slot.last_refusal = std::make_unique<Refusal>(Refusal{
+          get_request_id(slot), RefusalReason::kGroupOffline,
+          make_offline_error(*views_.get_view(), slot.partition), views_.get_view()->number});
       const Duration delay =
           compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
       retries_.add_retry({context_.now + delay, get_request_id(slot)});
@@ -364,9 +374,9 @@ void Dispatcher::handle_connection_refusal(Endpoint worker, const Status& status
   }
 }
 
-void Dispatcher::schedule_retry(Slot& slot, Refusal& refusal) {
+void Dispatcher::schedule_retry(Slot& slot, const Refusal& refusal) {
   mark_waiting(slot);
-  slot.last_refusal = std::make_unique<Status>(std::move(refusal.status));
+  slot.last_refusal = std::make_unique<Refusal>(refusal);
   const Duration delay =
       compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
   const RetryQueue::Retry retry(context_.now + delay, get_request_id(slot));
@@ -478,9 +488,13 @@ void Dispatcher::expire_requests() {
   }
 }
 
-Status Dispatcher::describe_timeout(const Slot& slot) {
+Status Dispatcher::describe_timeout(const Slot& slot) const {
   if (slot.last_refusal) {
-    return *slot.last_refusal;
+    const Refusal& refusal = *slot.last_refusal;
+    return is_caused_by_failover(refusal, views_.get_view().value())
+               ? make_error(ErrorCode::kDeadlineExceeded, "the timeout passed after a refusal: {}",
+                            refusal.status.get_message())
+               : refusal.status;
   }
   if (slot.state == State::kSent) {
     return make_error(ErrorCode::kDeadlineExceeded,
@@ -490,10 +504,11 @@ Status Dispatcher::describe_timeout(const Slot& slot) {
   return {ErrorCode::kDeadlineExceeded, "the partition could not be reached before the timeout"};
 }
 
-void Dispatcher::cancel_requests() {
-  for (Slot& slot : slots_) {
-    if (slot.request != nullptr) {
-      fail_request(slot, context_.closing_error);
+void Dispatcher::fail_requests(const Status& status) {
+  // A callback may add slots.
+  for (std::size_t index = 0, slot_count = slots_.size(); index < slot_count; ++index) {
+    if (slots_[index].request != nullptr) {
+      fail_request(slots_[index], status);
     }
   }
 }

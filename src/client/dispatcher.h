@@ -37,7 +37,7 @@ class Dispatcher {
   void handle_connection_refusal(Endpoint worker, const Status& status);
   void poll();
   [[nodiscard]] TimePoint get_next_poll_time() const;
-  void cancel_requests();
+  void fail_requests(const Status& status);
   [[nodiscard]] bool is_idle() const { return free_slot_indexes_.size() == slots_.size(); }
 
  private:
@@ -54,7 +54,7 @@ class Dispatcher {
     State state{};
     std::uint32_t open_send_count = 0;
     std::uint32_t retry_count = 0;
-    std::unique_ptr<Status> last_refusal;
+    std::unique_ptr<Refusal> last_refusal;
     std::unique_ptr<Request> owned_request;
   };
 
@@ -93,7 +93,7 @@ class Dispatcher {
   void handle_answer(const Message& message);
   [[nodiscard]] bool may_take_over(const Refusal& refusal) const;
   void handle_refusal(Slot& slot, Refusal& refusal);
-  void schedule_retry(Slot& slot, Refusal& refusal);
+  void schedule_retry(Slot& slot, const Refusal& refusal);
   [[nodiscard]] static bool may_have_executed(const Slot& slot);
   void resend_requests(bool includes_all_waiting);
   void run_retries();
@@ -101,7 +101,7 @@ class Dispatcher {
   // Returns nullptr if the request has ended, or was sent again since `id` was taken.
   Slot* find_unsent_slot(RequestId id);
   void expire_requests();
-  [[nodiscard]] static Status describe_timeout(const Slot& slot);
+  [[nodiscard]] Status describe_timeout(const Slot& slot) const;
 
   ClientContext& context_;
   ViewTracker& views_;

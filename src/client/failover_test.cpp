@@ -219,6 +219,29 @@ TEST_F(FailoverTest, RefusalAfterAnOpenSendIsRetriedUntilTheDeadline) {
   EXPECT_THAT(get_codes(), ElementsAre(kOutcomeUnknown));
 }
 
+TEST_F(FailoverTest, TimeoutAfterARefusalOfAFormerPrimaryIsATimeout) {
+  for (const RefusalReason reason :
+       {RefusalReason::kNotPrimary, RefusalReason::kInterrupted, RefusalReason::kNotServing}) {
+    start(read_, 7, {.timeout = 20ms});
+    refuse(take_send(), reason);
+    take_send(5ms);
+    run_for(20ms);
+  }
+  EXPECT_THAT(get_codes(), ElementsAre(kDeadlineExceeded, kDeadlineExceeded, kDeadlineExceeded));
+}
+
+TEST_F(FailoverTest, TimeoutAfterARefusalInTheCurrentViewReportsThatRefusal) {
+  start(read_, 7, {.timeout = 20ms});
+  const Send send = take_send();
+  deliver(send.receiver, Refusal{send->header.request_id,
+                                 RefusalReason::kNotServing,
+                                 {kUnavailable, "lag"},
+                                 view.number,
+                                 epochs.announced});
+  run_for(25ms);
+  EXPECT_THAT(get_codes(), ElementsAre(kUnavailable));
+}
+
 TEST_F(FailoverTest, LateRefusalClosesAnEarlierSend) {
   start(debit_);
   const Send first = take_send();

@@ -42,6 +42,12 @@ void SequenceAllocator::allocate_values(const std::string& table, const std::str
   start_reservation(sequence);
 }
 
+void SequenceAllocator::discard_cached_state() {
+  for (auto& [name, sequence] : sequences_) {
+    sequence.id.reset();
+  }
+}
+
 void SequenceAllocator::start_reservation(Sequence& sequence) {
   if (!sequence.reserving.empty() || sequence.waiting.empty() || client_.context.is_closing()) {
     return;

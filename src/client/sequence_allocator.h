@@ -28,6 +28,9 @@ class SequenceAllocator {
   // The callback may run within the call. Precondition: the client has a catalog.
   void allocate_values(const std::string& table, const std::string& column, Allocation allocation);
 
+  // Afterwards no reservation relies on an earlier one, or on an earlier catalog.
+  void discard_cached_state();
+
   // Fails the allocations that cannot wait any longer.
   void poll();
   [[nodiscard]] TimePoint get_next_poll_time() const { return next_poll_time_; }
@@ -36,7 +39,7 @@ class SequenceAllocator {
   struct Sequence {
     std::string table;
     std::string column;
-    TableId id{};  // The next three members belong to it.
+    std::optional<TableId> id{};  // The next three members belong to it.
     std::int64_t margin = 0;
     PreparedTransaction reservation{};
     Value durable_value{};  // Null, or a value whose reservation is durable.

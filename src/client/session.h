@@ -79,6 +79,8 @@ class SessionManager {
   // Returns null for a session of another client, or one that was rotated long ago.
   [[nodiscard]] LocalPointer<WriteSession> find_session(const SessionId& id) const;
   void finish_transaction(WriteSession& session, const TransactionId& id);
+  // Later IDs belong to new sessions.
+  void close_sessions() { open_sessions_ = {}; }
 
   TimePoint poll();
 

@@ -61,15 +61,34 @@ ViewTracker::Source* ViewTracker::find_source(NodeId node) {
   return source == sources_.end() ? nullptr : &*source;
 }
 
-bool ViewTracker::install_view(View view) {
-  if (!is_well_formed(view) ||
-      (view_ && (view.number <= view_->number ||
-                 view.topology.partitions.size() != view_->topology.partitions.size()))) {
+bool ViewTracker::supersedes_current_view(NodeId sender, const View& view) const {
+  const View& current = view_.value();
+  if (view.topology.partitions.size() != current.topology.partitions.size()) {
     return false;
   }
-  if (view_ && have_histories_diverged(view.declaration_views, view_->declaration_views) &&
-      std::ranges::any_of(sources_, [&](const Source& source) { return is_serving(source); })) {
+  if (!have_histories_diverged(view.declaration_views, current.declaration_views)) {
+    return view.number > current.number;
+  }
+  bool is_sender_serving = false;
+  for (const Source& source : sources_) {
+    if (is_serving(source) && !source.serves_earlier_generation) {
+      return false;
+    }
+    is_sender_serving |= source.node == sender && source.serves_earlier_generation;
+  }
+  // Only a node that serves replaces a history that serves, or one with higher numbers.
+  return is_sender_serving ? view.cluster_id == current.cluster_id
+                           : view.number > current.number && list_serving_nodes().empty();
+}
+
+bool ViewTracker::install_view(NodeId sender, View view) {
+  if (!is_well_formed(view) || (view_ && !supersedes_current_view(sender, view))) {
     return false;
+  }
+  if (view_ && view.get_generation() < view_->get_generation()) {
+    for (Source& source : sources_) {
+      source.serves_earlier_generation = false;
+    }
   }
   const bool have_members_changed =
       !view_ || view.topology.list_members() != view_->topology.list_members();
@@ -125,7 +144,16 @@ void ViewTracker::handle_notification(NodeId sender, const EpochNotification& no
   if (notification.is_serving && source->awaits_reply) {
     confirmation_time_ = std::max(confirmation_time_, source->event_time);
   }
-  *source = {.node = sender, .state = state, .event_time = context_.now};
+  const bool had_earlier_generation = source->serves_earlier_generation;
+  *source = {.node = sender,
+             .state = state,
+             .serves_earlier_generation =
+                 notification.is_serving && view_ && !view_->declaration_views.empty() &&
+                 notification.announced.generation < view_->get_generation(),
+             .event_time = context_.now};
+  if (source->serves_earlier_generation && !had_earlier_generation) {
+    subscribe(*source);
+  }
   if (notification.is_serving) {
     context_.observe_epoch(notification.announced);
     unavailable_time_ = cut_off_time_ = kNever;
@@ -185,9 +213,12 @@ bool ViewTracker::is_serving(const Source& source) const {
 }
 
 void ViewTracker::subscribe(Source& source) {
-  context_.transport.send(get_control_endpoint(source.node),
-                          SubscribeRequest{view_ ? view_->number : ViewNumber{}, includes_epochs_,
-                                           context_.now.time_since_epoch()});
+  // A node sends its view only if the number is higher.
+  const ViewNumber known_view =
+      view_ && !source.serves_earlier_generation ? view_->number : ViewNumber{};
+  context_.transport.send(
+      get_control_endpoint(source.node),
+      SubscribeRequest{known_view, includes_epochs_, context_.now.time_since_epoch()});
   source.state = std::max(source.state, State::kConnecting);
   source.request_time = context_.now;
   if (!std::exchange(source.awaits_reply, true)) {

@@ -17,7 +17,8 @@ class ViewTracker {
   ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes);
 
   // Returns true if `view` is well formed and newer than the current one, which it then replaces.
-  bool install_view(View view);
+  // After opposite declarations, the view of a `sender` that serves may have a lower number.
+  bool install_view(NodeId sender, View view);
   void handle_notification(NodeId sender, const EpochNotification& notification);
   void handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason);
   TimePoint poll();
@@ -54,12 +55,16 @@ class ViewTracker {
     NodeId node;
     State state = State::kDisconnected;
     bool awaits_reply = false;
+    // The node serves in a generation before that of a view with a declaration. It is outdated, or
+    // an opposite declaration has discarded that view.
+    bool serves_earlier_generation = false;
     TimePoint event_time{};    // Of the oldest unanswered request, or else of the last reply.
     TimePoint request_time{};  // Of the last request.
     TimePoint retry_time = TimePoint::min();
     Status failure{};  // The last link failure, unless the node has answered since.
   };
 
+  [[nodiscard]] bool supersedes_current_view(NodeId sender, const View& view) const;
   void set_sources(const std::vector<NodeId>& nodes);
   void update_sources();
   void update_takeover_deadlines(const View& next_view);

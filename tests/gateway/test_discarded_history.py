@@ -1,10 +1,14 @@
 """`declare-stopped` for processes that have served by themselves."""
 
+import time
+
+import psycopg
 import pytest
 
+from gateway.sessions import open_connection
 from harness.cluster import ARBITRATOR
 from harness.programs import run_program
-from harness.sql_servers import open_gateway
+from harness.sql_servers import POSTGRES_PROGRAMS, open_gateway
 from harness.waiting import wait_until
 
 INSERT_ITEM = "INSERT INTO item (amount) VALUES (0) RETURNING id"
@@ -156,3 +160,60 @@ def test_rack_with_a_higher_view_does_not_replace_a_later_declaration(start_clus
         cluster.start_nodes(2, 4)
         assert cluster.wait_for_exit(2) != 0 and cluster.wait_for_exit(4) != 0
         assert server.run_psql("SELECT id FROM item ORDER BY id") == "1\n2"
+
+
+def test_gateway_writes_after_the_second_declaration(start_cluster):
+    cluster = start_cluster(node_count=4)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
+        cluster.wait_for_durable_epochs(5)
+        cluster.pause_and_kill_nodes(ARBITRATOR, 1, 3)
+        declare_stopped(cluster, "0,1,3")
+        server.run_psql("INSERT INTO item VALUES (1)")
+        cluster.pause_and_kill_nodes(2, 4)
+        cluster.start_nodes(ARBITRATOR, 1, 3)
+        declare_stopped(cluster, "2,4")
+        server.run_psql("INSERT INTO item VALUES (2)")
+
+
+def test_gateway_drops_the_state_of_a_history_with_higher_numbers(start_cluster):
+    cluster = start_cluster(node_count=4)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server, open_connection(server) as connection:
+        server.run_psql("CREATE TABLE item (id serial PRIMARY KEY, amount int)")
+        insert_durably(cluster, server, "DEFAULT, 1")
+        cluster.pause_and_kill_nodes(ARBITRATOR, 1, 3)
+        declare_stopped(cluster, "0,1,3")
+        server.run_psql("ALTER TABLE item ADD lost int")
+        insert_durably(cluster, server, "DEFAULT, 2, 0")
+        server.run_psql("CREATE TABLE other (id int PRIMARY KEY)", "INSERT INTO other VALUES (1)")
+        connection.execute("BEGIN; UPDATE item SET amount = amount + 10 WHERE amount = 2")
+        cluster.pause_and_kill_nodes(2, 4)
+        cluster.start_nodes(ARBITRATOR, 1, 3)
+        declare_stopped(cluster, "2,4")
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("COMMIT")
+        assert server.run_psql("SELECT * FROM item") == "1|1"
+        server.run_psql("CREATE TABLE other (name text PRIMARY KEY)")
+        insert_durably(cluster, server, "DEFAULT, 3")
+        assert server.run_psql("SELECT amount FROM item ORDER BY id") == "1\n3"
+        durable_epoch = server.run_psql("SELECT tessdb_durable_epoch()")
+        assert cluster.run_command("epoch", durable_epoch).stdout == "durable\n"
+
+
+def test_gateway_serves_after_a_discarded_user_change(start_cluster):
+    cluster = start_cluster(node_count=4, partitionable=True)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
+        isolate_second_rack(cluster)
+        password = cluster.run_command("user", "add", "billing", "--role", "write").stdout.strip()
+        time.sleep(2)
+        login = [*server.network_prefix, POSTGRES_PROGRAMS / "psql", "-X", "--command=SELECT 1",
+                 f"{server.get_connection_string()} user=billing password={password}"]
+        run_program(login)
+        fail_over_to_second_rack(cluster)
+        time.sleep(5)
+        server.run_psql("INSERT INTO item VALUES (1)")
+        assert "password authentication failed" in run_program(login, check=False).stderr

@@ -4,6 +4,9 @@ import ctypes
 import random
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import repeat
 
 import psycopg
 import pytest
@@ -179,3 +182,36 @@ def test_new_gateway_serves_old_char_table_while_a_group_is_offline(cluster, tmp
         wait_until(lambda: any(find_rows(connection, key) for key in keys), "a live group's row")
         cluster.start_nodes(first_id, last_id)
         wait_until(lambda: find_rows(connection, "ab"), "the partly padded row")
+
+
+def test_padded_key_is_found_by_the_first_statement_after_an_outage(start_cluster, tmp_path):
+    expected_by_statement = {
+        "SELECT amount FROM item WHERE id IN ('ab', 'cd', 'x') ORDER BY 1": [(1,), (2,)],
+        "SELECT amount FROM item WHERE id = 'ab' AND part IN ('p', 'q')": [(1,)],
+        "SELECT amount FROM item WHERE code = 'u'": [(1,)],
+        "UPDATE item SET amount = 1 WHERE id = 'ab' AND part = 'p' RETURNING amount": [(1,)],
+        "INSERT INTO item VALUES ('ab', 'p', 'w', 3) ON CONFLICT DO NOTHING RETURNING id": []}
+    cluster = start_cluster(node_count=2)
+    with open_gateway(cluster) as server:
+        restore_padded_rows(cluster, server, tmp_path, [
+            "CREATE TABLE item (id char(4), part char(4), code char(4) UNIQUE, amount int, "
+            "PRIMARY KEY (id, part))",
+            "INSERT INTO item VALUES ('ab ', 'p ', 'u ', 1), ('cd', 'p', 'v', 2)"],
+            "WITH (partition_key = 'id')")
+    # Each thread has its own scan, and gets one of the connections.
+    with open_gateway(cluster, len(expected_by_statement)) as server, ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(server)) for _ in expected_by_statement]
+        for connection in connections:
+            connection.execute("CREATE TABLE IF NOT EXISTS other (id int PRIMARY KEY)")
+        cluster.run_command("cluster", "stop")
+        for process_id in cluster.process_ids:
+            cluster.wait_for_exit(process_id)
+        with ThreadPoolExecutor(len(connections)) as executor:  # Before the users' lease ends.
+            results = executor.map(execute_statement, connections, repeat("SELECT * FROM item"))
+            assert {result["sqlstate"] for result in results} == {b"57P03"}
+        cluster.start_nodes(*cluster.process_ids)
+        cluster.wait_until_healthy()
+        for connection, (sql, expected) in zip(connections, expected_by_statement.items()):
+            wait_until(lambda: execute_statement(connection, "SELECT 1 FROM other")["sqlstate"]
+                       is None, "the gateway's reconnection")
+            assert connection.execute(sql).fetchall() == expected, sql

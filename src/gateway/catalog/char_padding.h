@@ -16,12 +16,18 @@ struct CharPadding {
 
   CharPadding(const Table& table, std::uint64_t table_id);
 
+  // Sets `lengths` to all that a value of each column can have.
+  void assume_all_lengths();
+
   std::uint64_t table_id;
   // For each char column of a key or an index: the lengths of its values with trailing spaces.
   std::map<std::uint16_t, LengthSet> lengths;
-  bool is_known = false;  // `lengths` is complete.
+  std::map<std::uint16_t, LengthSet> scanned_lengths;  // Those that scans have found so far.
+  std::map<std::uint16_t, std::size_t> max_lengths;
+  bool is_known = false;  // `lengths` is exact.
   bool is_scanning = false;
-  bool is_unavailable = false;          // A scan has failed because a group did not serve.
+  // A scan has failed because a group did not serve. Until `is_known`, all lengths are assumed.
+  bool is_unavailable = false;
   std::vector<StatusCallback> waiters;  // For the running scan.
 };
 

@@ -40,6 +40,13 @@ ValueRows TableExecutor::list_padded_keys(const std::vector<std::uint16_t>& colu
 
 PrimaryKey TableExecutor::find_stored_key(PrimaryKey key) {
   const TemplatePointer read = plan_.operation->make_covering_read();
+  // The other forms may belong to an offline group.
+  if (plan_.target.table->has_unknown_padding()) {
+    set_primary_key(key);
+    if (read_row({Step(plan_, read, context_.evaluator, row_)})) {
+      return key;
+    }
+  }
   std::vector<Step> reads;
   for (const PrimaryKey& form : list_padded_keys(table_.key_columns, key)) {
     set_primary_key(form);
@@ -50,6 +57,16 @@ PrimaryKey TableExecutor::find_stored_key(PrimaryKey key) {
     key[position] = (*row)[table_.key_columns[position]];
   }
   return key;
+}
+
+void TableExecutor::add_step_for_stored_key() {
+  PrimaryKey key;
+  for (const std::uint16_t column_index : table_.key_columns) {
+    key.emplace_back(row_[plan_.target.offset + column_index]);
+  }
+  set_primary_key(find_stored_key(key));
+  add_step(plan_.operation);
+  set_primary_key(key);
 }
 
 std::vector<PrimaryKey> TableExecutor::find_padded_duplicates(std::size_t unique_key_index,

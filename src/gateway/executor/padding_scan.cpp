@@ -24,8 +24,15 @@ ScanQuery make_padding_query(const SqlTable& table) {
 void finish_padding_scan(CharPadding& padding, const Status& status) {
   padding.is_known = status.is_ok();
   padding.is_scanning = false;
-  padding.is_unavailable |= status.get_code() == ErrorCode::kUnavailable ||
-                            status.get_code() == ErrorCode::kDeadlineExceeded;
+  if (padding.is_known) {
+    for (auto& [column_index, lengths] : padding.lengths) {
+      lengths = padding.scanned_lengths[column_index];  // Plans point to the sets.
+    }
+  } else if ((status.get_code() == ErrorCode::kUnavailable ||
+              status.get_code() == ErrorCode::kDeadlineExceeded) &&
+             !std::exchange(padding.is_unavailable, true)) {
+    padding.assume_all_lengths();
+  }
   for (const StatusCallback& waiter : std::exchange(padding.waiters, {})) {
     waiter(status);
   }
@@ -39,9 +46,9 @@ void read_padding_pages(const std::shared_ptr<CharPadding>& padding, AsyncClient
     }
     for (const ResultRow& row : page->rows.get_rows()) {
       auto value = row.begin();
-      for (auto& [column_index, lengths] : padding->lengths) {
+      for (const auto& entry : padding->lengths) {
         if (const ValueView length = *value++; !length.is_null()) {
-          lengths.insert(length.get_int64());
+          padding->scanned_lengths[entry.first].insert(length.get_int64());
         }
       }
     }
@@ -66,11 +73,12 @@ void start_padding_scan(const SqlTable& table, AsyncClient& client) {
 bool scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task) {
   constexpr int kMaxScanCount = 10;  // Each failover aborts one.
   CharPadding& padding = *table->char_padding;
-  for (int scan_count = 1; !padding.is_known; ++scan_count) {
+  if (padding.is_unavailable) {
     start_padding_scan(*table, client);
-    if (padding.is_unavailable) {
-      return false;
-    }
+    return false;
+  }
+  for (int scan_count = 1; !padding.is_known && !padding.is_unavailable; ++scan_count) {
+    start_padding_scan(*table, client);
     const auto status = task.wait_for_callback<Status>(
         [&](auto callback) { padding.waiters.emplace_back(std::move(callback)); });
     if (!padding.is_unavailable &&

@@ -7,8 +7,9 @@ namespace tessdb::gateway {
 
 // Waits until the CharPadding of `table` is known. The sessions of a thread share one scan, which
 // continues after a cancellation. Throws SqlError.
-// Returns false once a scan has lacked a group, so that the other groups stay usable. Later calls
-// then repeat the scan without waiting for it.
+// If a scan lacks a group, all lengths are assumed, so that the other groups stay usable. Later
+// calls then repeat the scan without waiting for it, and return false because earlier plans stay
+// valid.
 bool scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task);
 
 }  // namespace tessdb::gateway

@@ -21,6 +21,9 @@ void TableExecutor::add_keyed_steps(std::size_t input_index) {
       return;
     }
   }
+  finds_stored_keys_ = plan_.target.table->has_unknown_padding() &&
+                       plan_.access.kind == KeyKind::kPrimary &&
+                       std::ranges::any_of(plan_.access.key_columns, &KeyColumn::padded_lengths);
   std::vector<std::vector<Value>> values;
   for (const KeyColumn& column : plan_.access.key_columns) {
     if (values.emplace_back(list_key_values(column)).empty()) {
@@ -211,7 +214,8 @@ std::vector<Value> TableExecutor::list_key_values(const KeyColumn& column) {
     append_grouping_key(key, value);
     return !seen_keys.emplace(key.get_view()).second;
   });
-  for (std::size_t index = values.size(); column.padded_lengths != nullptr && index-- > 0;) {
+  for (std::size_t index = values.size();
+       column.padded_lengths != nullptr && !finds_stored_keys_ && index-- > 0;) {
     std::ranges::move(list_padded_forms(values[index], column.padded_lengths),
                       std::back_inserter(values));
     check_transaction_size(values.size(), 0);
@@ -222,6 +226,9 @@ std::vector<Value> TableExecutor::list_key_values(const KeyColumn& column) {
 // `values` has a list for each of the last key columns.
 void TableExecutor::add_key_combinations(std::span<const std::vector<Value>> values) {
   const AccessPath& access = plan_.access;
+  if (values.empty() && finds_stored_keys_) {
+    return add_step_for_stored_key();
+  }
   if (values.empty()) {
     return access.kind == KeyKind::kUnique ? add_unique_key_steps() : add_step(plan_.operation);
   }

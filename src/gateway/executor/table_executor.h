@@ -69,6 +69,8 @@ class TableExecutor {
                                            std::vector<Value> values) const;
   // Returns the form in which a row has `key` with trailing spaces, or else `key`.
   PrimaryKey find_stored_key(PrimaryKey key);
+  // Adds the step for the stored form of the primary key in the target's columns.
+  void add_step_for_stored_key();
   // Returns the rows that store a unique key value of `row` with trailing spaces.
   std::vector<PrimaryKey> find_padded_duplicates(std::size_t unique_key_index, RowView row);
   // Throws 23505 if one of `unchecked_rows_` has such a duplicate.
@@ -105,6 +107,8 @@ class TableExecutor {
   std::vector<std::string> pending_keys_;  // Parallel to `steps_`.
   std::set<Footprint> pending_footprints_;
   std::set<std::string> affected_keys_;
+  // Each primary key is looked up before its step, instead of getting a step for each padded form.
+  bool finds_stored_keys_ = false;
 };
 
 }  // namespace tessdb::gateway

@@ -95,6 +95,20 @@ void UserWatcher::choose_next_node() {
   }
 }
 
+bool UserWatcher::do_all_live_nodes_agree(NodeId node, const std::string& directory_text) {
+  const Result<NodeStatus> status = client_->get_status(node, kReplyTimeout);
+  if (!status.is_ok() || !status->is_serving || !status->view) {
+    return false;
+  }
+  const auto has_directory = [&](Member member) {
+    const Result<UserListReply> reply = client_->list_users(member.node, "", kReplyTimeout);
+    return reply.is_ok() && reply->is_serving && reply->directory == directory_text;
+  };
+  return std::ranges::all_of(status->view->groups, [&](const GroupView& group) {
+    return std::ranges::all_of(group.live, has_directory);
+  });
+}
+
 Status UserWatcher::fetch_users_from(NodeId node) {
   TESSDB_ASSIGN_OR_RETURN(
       reply, waits_for_change_ ? client_->list_users(node, directory_.get_digest(), kChangeTimeout)
@@ -108,6 +122,13 @@ Status UserWatcher::fetch_users_from(NodeId node) {
   }
   TESSDB_ASSIGN_OR_RETURN(directory, UserDirectory::parse(reply.directory));
   directory_.merge_directory(directory);
+  // The gateway knows a change that the node lacks. Every completed change is on all live nodes, so
+  // one that none of them has was never completed, or was discarded by a declaration.
+  if (directory_.get_digest() != directory.get_digest() &&
+      do_all_live_nodes_agree(node, reply.directory)) {
+    spdlog::warn("discarding a change of the users that no live node has");
+    directory_ = directory;
+  }
   gateway_.users.set_users(directory_.get_users(), reply.salt_secret);
   ++gateway_.users_revision;
   if (directory_.get_digest() != directory.get_digest()) {

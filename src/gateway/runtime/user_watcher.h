@@ -20,6 +20,8 @@ class UserWatcher {
   // Waits briefly for a change. After a failure, the next call asks another node.
   Status fetch_users();
   Status fetch_users_from(NodeId node);
+  // Returns true if each live node in the view of `node` serves and has `directory_text`.
+  bool do_all_live_nodes_agree(NodeId node, const std::string& directory_text);
   void choose_next_node();
   void watch_users(const std::stop_token& stop);
 
