@@ -1,10 +1,16 @@
-# MEMB175: after a declaration, a commit whose epoch is `lost` is present (open)
+# MEMB175: after a declaration, a commit whose epoch is `lost` is present (fixed for writes in one partition)
 
 - **Found by:** the tester of the fix of MEMB170 (a model). The bug is older than that fix.
 - **Symptom:** writes were in flight as a rack was cut off, and the serving side was then declared stopped. All 6 rows whose epochs were
   `lost` were present, so an application that repeats them applies them twice. In one random run, a transaction that had failed with a
   definite error was present too.
-- **Cause (inferred):** the remaining rack keeps its first execution of the request. The client resent it to the other side, which
+- **Cause:** the remaining primary had executed the write, and committed that record in the view of the declaration. Meanwhile the client had resent it to the other side, which
   executed it in a later epoch and acknowledged that one.
-- **Status:** no fix has been attempted. The remaining rack cannot know what the other side answered, and may have acknowledged the write itself.
-- **Test:** `test_rows_of_lost_epochs_are_absent`, expected to fail.
+- **Fix:** in that view, a primary discards its own uncommitted records. Only it answers clients, so nobody has seen them, unless its backup has relayed a vote or decision.
+  It keeps the log up to the last relay.
+- **Remainder:** a multi-partition write in flight, and the earlier uncommitted writes of its partitions. With two rows in each insert, 2 of 6 runs still had such a commit.
+- **Why the remaining rack cannot decide that:** in run 1 the backup receives the decision and relays it, the client gets its result, and the other side loses power at that instant.
+  P1 requires the commit. In run 2 the batch is lost, and the other side executes the write again later. The remaining rack sees the same in both. A query of the transaction ID is exact in both.
+  Without relays, every multi-partition write would take one more hop for each step, and the remaining rack would still complete the prepared transactions whose votes are committed. That was not built.
+- **Cost:** a discarded write is also gone if the other side has acknowledged it in the epoch of the split, like that side's other commits of that epoch ([OPS44](OPS44.md)).
+- **Tests:** `test_rows_of_lost_epochs_are_absent`, which fails without the fix. `test_multi_partition_rows_of_lost_epochs_are_absent` is expected to fail.

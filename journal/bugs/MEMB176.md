@@ -1,9 +1,11 @@
-# MEMB176: the declared arbitrator aborts at every start while a declaration is incomplete (open)
+# MEMB176: the declared arbitrator aborts at every start while a declaration is incomplete
 
 - **Found by:** the tester of the fix of [MEMB170](MEMB170.md) (a model). It is a remainder of that bug.
 - **Symptom:** a remaining node died between the first view of a declaration and its recovery, and the declared rack returned with its
   directories, as `status` advised. The arbitrator failed a check in `log_buffer.cpp`, and the cluster did not serve.
-- **Cause (inferred):** until the generation ends, its witness files of the discarded history count as current. The view that admits it also
-  clears `lost_nodes`, so a declared node can be promoted. No run showed rows of both histories.
-- **Status:** no fix has been attempted.
-- **Test:** `test_declared_arbitrator_returns_during_a_declaration`, expected to fail.
+- **Cause:** until the generation ends, its witness files of the discarded history counted as current.
+- **Fix:** in a view that discards epochs, the arbitrator deletes the logs that the view does not list. It is admitted only after it has read its files in such a view.
+- **Twins:** a declared data node deletes its witness logs likewise. No node that is not live can be promoted meanwhile, or counts as a survivor, and `status` says that it cannot take over.
+- **Cost:** if the remaining node never returns, its group needs a backup, because no disk has the kept history.
+- **Test:** `test_declared_arbitrator_returns_during_a_declaration`, which fails without the fix. In 18 more runs, a remaining node restarted 0 to 30 ms after the first view,
+  with and without the declared rack. Each ended with exactly the rows of the kept history.

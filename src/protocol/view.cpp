@@ -278,6 +278,10 @@ Status check_compatibility(const View& view, NodeId self) {
   return check_active_version(view.active_version);
 }
 
+bool may_have_discarded_log(const View& view, NodeId node) {
+  return view.is_discarding_epochs && find_member(view.get_group(node).live, node) == nullptr;
+}
+
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch) {
   return epoch.generation >= 1 && epoch.generation <= restart_epochs.size() &&
          epoch > restart_epochs[epoch.generation - 1];

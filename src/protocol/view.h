@@ -228,6 +228,10 @@ bool is_well_formed(const View& view);
 // build does not support its active version.
 Status check_compatibility(const View& view, NodeId self);
 
+// Returns true if a declaration is ending the generation, and the data node `node` is not live. Its
+// memory and disk may then have the history of the declared processes.
+bool may_have_discarded_log(const View& view, NodeId node);
+
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);
 

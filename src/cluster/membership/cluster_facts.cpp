@@ -107,6 +107,7 @@ std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) c
   for (const NodeId node : view_.topology.list_members(group_id)) {
     const Member process{node, get_node(node).incarnation};
     if (!group.witnesses.empty() && !contains_member(group.live, process) &&
+        !may_have_discarded_log(view_, node) &&
         find_log_state(process).value_or(LogState::kUnusable) <= LogState::kBehind) {
       candidates.push_back(process);
     }
@@ -145,7 +146,7 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
       return is_unusable;
     }
     const bool is_gone = evidence_.declared_stopped[node.value] && get_node(node).report == nullptr;
-    return !has_log || is_unusable || is_gone;
+    return !has_log || is_unusable || is_gone || may_have_discarded_log(view_, node);
   });
   return nodes;
 }
@@ -187,6 +188,14 @@ std::vector<NodeId> ClusterFacts::list_returning_replicas() const {
   return replicas;
 }
 
+bool ClusterFacts::lacks_working_disk(const GroupView& group) const {
+  return group.has_ack_set() && !group.is_offline() &&
+         std::ranges::all_of(group.live, [&](Member member) {
+           const NodeReport* report = find_report(member);
+           return report != nullptr && report->has_bad_disk;
+         });
+}
+
 bool ClusterFacts::has_unfinished_round() const {
   return std::ranges::any_of(nodes_, [&](const NodeFacts& node) {
     return node.report != nullptr && node.report->view == view_.number &&
@@ -218,7 +227,8 @@ bool ClusterFacts::has_restored_arbitrator_log(GroupId group_id) const {
 
 bool ClusterFacts::is_arbitrator_reading_logs() const {
   const NodeReport* report = find_next_arbitrator_report();
-  if (!is_arbitrator_witness(view_)) {
+  // During a declaration, it must drop the logs of the discarded history before it can witness.
+  if (!is_arbitrator_witness(view_) && !view_.is_discarding_epochs) {
     return false;
   }
   if (report == nullptr) {

@@ -58,6 +58,8 @@ class ClusterFacts {
   // Returns a running replica of each sealed group that could return, if necessary after the
   // suspension of the live nodes that it does not reach.
   [[nodiscard]] std::vector<NodeId> list_returning_replicas() const;
+  // Returns true if `group` is online, and each of its live nodes reports a bad disk.
+  [[nodiscard]] bool lacks_working_disk(const GroupView& group) const;
   // Returns true if a vote or a fence in the current view awaits the next view.
   [[nodiscard]] bool has_unfinished_round() const;
   // Returns PlacementReport::has_synced_view of `node` for the current view.

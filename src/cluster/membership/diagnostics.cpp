@@ -131,6 +131,15 @@ Blocker describe_unsynced_votes(const ClusterFacts& facts) {
 }
 
 Blocker describe_unavailable_groups(const ClusterFacts& facts) {
+  for (const GroupView& group : facts.get_view().groups) {
+    if (facts.get_view().is_discarding_epochs && facts.lacks_working_disk(group)) {
+      const NodeId node = group.live.front().node;
+      return {fmt::format("the declaration waits for the disk of node {}; repair that disk, or "
+                          "start another node of its group with an empty data directory",
+                          node),
+              {node}};
+    }
+  }
   if (has_single_counted_disk(facts.get_view()) &&
       facts.get_node(kArbitratorId).report == nullptr) {
     const std::vector<GroupView>& groups = facts.get_view().groups;

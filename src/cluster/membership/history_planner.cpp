@@ -29,8 +29,12 @@ std::ptrdiff_t count_disks(const ClusterFacts& facts, const GroupView& group,
                            KeptEpochState state) {
   return std::ranges::count_if(group.list_counted_disks(), [&](Member member) {
     const NodeReport* report = facts.find_report(member);
-    const bool is_current = report != nullptr && report->view == facts.get_view().number;
-    return (is_current ? report->kept_epoch_state : KeptEpochState::kPending) == state;
+    if (report == nullptr || report->view != facts.get_view().number) {
+      return state == KeptEpochState::kPending;
+    }
+    // A bad disk may stay pending forever.
+    return report->kept_epoch_state == state &&
+           (state != KeptEpochState::kPending || !report->has_bad_disk);
   });
 }
 
@@ -73,6 +77,12 @@ void plan_discarded_epochs(ViewDraft& draft) {
       group.term = group.has_ack_set() ? next.number : group.term;
     }
     return;
+  }
+  // The copy of an admitted node is of the epoch after the kept one.
+  if (next.last_kept_epoch && std::ranges::any_of(list_live_nodes(next), [&](Member member) {
+        return may_have_discarded_log(facts.get_view(), member.node);
+      })) {
+    ++next.last_kept_epoch->number;
   }
   if (!next.is_discarding_epochs || draft.has_cause()) {
     return;

@@ -223,6 +223,9 @@ void MembershipService::handle_chosen_view(Proposal chosen, TimePoint now) {
     return;
   }
   spdlog::info("view {}: {} [{}]", view.number, chosen.cause, format_groups(view));
+  if (!current && !has_data_files_ && view.is_discarding_epochs) {
+    joined_discarding_generation_ = view.get_generation();
+  }
   acceptor_.record_chosen(std::move(chosen));
   install_view(acceptor_.get_chosen()->view, now);
 }
@@ -356,6 +359,7 @@ TimePoint MembershipService::update_report(TimePoint now) {
   if (get_view()) {
     report.view = get_view()->number;
     report.suspicions = peers_.list_suspicions();
+    report.has_only_kept_history = joined_discarding_generation_ == get_view()->get_generation();
     view_changer_.fill_report(report);
     report.placement.desired_nodes = intent_.desired_nodes;
     if (intent_.placement_view == report.view) {

@@ -94,6 +94,8 @@ class MembershipService final : public Actor {
   bool is_ready_ = false;
   bool has_retired_ = false;
   bool has_data_files_ = false;
+  // The generation of the first view, if the disk was empty and that view discards epochs.
+  std::optional<std::uint32_t> joined_discarding_generation_;
   TimePoint next_rejection_check_ = kNever;
   TimePoint ack_set_contact_time_;  // When no member of the ack set was last silent.
   Blocker history_conflict_;

@@ -86,6 +86,8 @@ struct NodeReport {
   // Some group has earlier seals, and the epoch of each such group's current seal is durable.
   bool are_earlier_seals_obsolete = false;
   KeptEpochState kept_epoch_state = KeptEpochState::kPending;
+  // The process had an empty disk when it received its first view, during the current declaration.
+  bool has_only_kept_history = false;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

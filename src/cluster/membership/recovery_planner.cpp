@@ -90,7 +90,7 @@ void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts)
 
 // Removes what the disk of `node` may have from the history that a declaration has discarded.
 void remove_diverged_epochs(const View& view, NodeId node, DiskSummary& summary) {
-  if (view.is_discarding_epochs && !is_listed_as_live(view, node)) {
+  if (may_have_discarded_log(view, node)) {
     summary = {};
   } else if (std::ranges::count(view.diverged_disks, node) > 0) {
     std::erase_if(summary.restorable, [&](const EpochRange& range) {

@@ -26,7 +26,7 @@ void fill_takeover_status(const WorkerReport& workers, NodeStatus& status) {
 std::optional<bool> can_replica_take_over(const View& view, NodeId node,
                                           const std::vector<const NodeStatus*>& answers) {
   const GroupView& group = view.get_group(node);
-  if (view.live_since[node.value] == kNeverLive ||
+  if (view.live_since[node.value] == kNeverLive || may_have_discarded_log(view, node) ||
       (group.witnesses.empty() && !group.is_offline())) {
     return false;
   }

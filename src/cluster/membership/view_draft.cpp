@@ -85,7 +85,14 @@ bool ViewDraft::may_be_working(Member member) const {
 bool ViewDraft::is_admissible(Member process) const {
   const NodeReport* report = facts_.find_report(process);
   if (report == nullptr || report->has_bad_disk || report->is_draining ||
-      facts_.get_view().is_discarding_epochs || !facts_.is_known_to_every_recovery(process.node)) {
+      !facts_.is_known_to_every_recovery(process.node)) {
+    return false;
+  }
+  // The recovery that ends a declaration trusts the disks of live nodes, and needs one in each
+  // group.
+  if (const View& view = facts_.get_view();
+      view.is_discarding_epochs &&
+      !(report->has_only_kept_history && facts_.lacks_working_disk(view.get_group(process.node)))) {
     return false;
   }
   if (next_.get_group(process.node).has_ack_set() &&

@@ -208,6 +208,11 @@ class WitnessPlanner {
     } else {
       add_candidate(remaining);
       add_candidate(find_best_witnesses(&ViewDraft::may_be_running));
+      if (has_primary && !group_.is_promoting && !group_.is_offline() &&
+          (next_.is_discarding_epochs ||
+           facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value])) {
+        candidates.emplace_back();  // A declared arbitrator does not return.
+      }
     }
     add_candidate({next_.arbitrator});
     return candidates;

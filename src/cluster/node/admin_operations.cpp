@@ -487,8 +487,12 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
                                forecast_.value().consequences, get_last_restart_epoch(view));
     }
     if (has_timed_out(now)) {
-      return make_no_effect_error(
-          fmt::format("the declaration had no effect within {}", describe_timeout()), now);
+      return make_no_effect_error(fmt::format("the declaration {} within {}",
+                                              membership_.get_view()->is_discarding_epochs
+                                                  ? "has stopped the service, but was not completed"
+                                                  : "had no effect",
+                                              describe_timeout()),
+                                  now);
     }
     TESSDB_RETURN_IF_ERROR(publish_declaration(now));
     return std::nullopt;

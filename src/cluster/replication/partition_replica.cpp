@@ -132,6 +132,9 @@ void PartitionReplica::poll_restore(TimePoint now) {
 
 void PartitionReplica::assign_role(TimePoint now) {
   const GroupView& group = get_group();
+  const bool starts_discarding =
+      !std::exchange(is_discarding_epochs_, context_.view.is_discarding_epochs) &&
+      is_discarding_epochs_;
   stop_fetcher();
   update_counted_disks();
   if (log_.get_tail().term > group.term || (is_live() && !log_.is_complete())) {
@@ -166,6 +169,12 @@ void PartitionReplica::assign_role(TimePoint now) {
     // A primary that was promoted again has missed the commits of the views that it skipped.
     clear_role(now);
     fetcher_.emplace(context_, partition_, log_, fetched_state_, now);
+  } else if (primary_ && starts_discarding) {
+    // The declared processes may have executed the unconfirmed writes again, in a discarded epoch.
+    const Lsn last_kept_lsn = primary_->get_last_exposed_lsn();
+    clear_role(now);
+    log_.truncate_after(last_kept_lsn);
+    start_primary(now);
   } else if (primary_) {
     primary_->start_term();
   } else {

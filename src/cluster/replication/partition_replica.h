@@ -126,6 +126,7 @@ class PartitionReplica {
   PrimaryObserver& observer_;
   ReplicaLog log_;
   std::uint32_t generation_ = 0;
+  bool is_discarding_epochs_ = false;  // In the view of the last assign_role.
   bool is_restore_deferred_ = false;
   bool is_steady_ = false;
   std::size_t trimmed_chunk_count_ = 0;  // Of the log, after the last trim_log.

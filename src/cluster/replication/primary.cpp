@@ -18,6 +18,7 @@ Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog&
       may_have_witness_gap_(is_after_recovery) {
   log_.apply_uncommitted_records();
   start_term();
+  last_exposed_lsn_ = term_start_lsn_;
 }
 
 void Primary::start_term() {
@@ -82,6 +83,7 @@ RelayId Primary::relay_frame(Endpoint receiver, ByteView frame) {
     return kNoRelay;
   }
   encode(stream->get_relayed_frames(), RelayedFrame{receiver, frame});
+  last_exposed_lsn_ = log_.get_tail().lsn;
   return relay_;
 }
 

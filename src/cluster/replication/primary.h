@@ -41,6 +41,10 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] bool awaits_backfill() const {
     return may_have_witness_gap_ && has_backfilling_witness(log_.get_buffer().get_base().lsn + 1);
   }
+  // Returns the last LSN on which an acknowledged commit may depend.
+  [[nodiscard]] Lsn get_last_exposed_lsn() const {
+    return std::max(last_exposed_lsn_, log_.get_commit_lsn());
+  }
   void add_to_report(WorkerReport& report) const;
 
   LogPosition append_record(RecordType type, ByteView payload) override;
@@ -130,6 +134,8 @@ class Primary final : public PrimaryLog {
   GroupView group_;
   Lsn term_start_lsn_ = 0;
   Lsn witness_start_lsn_ = 0;
+  // Ends the records of earlier primaries, and those that the backup may have confirmed by a relay.
+  Lsn last_exposed_lsn_ = 0;
   std::map<Lsn, std::size_t> large_record_sizes_;
 
   std::vector<std::unique_ptr<OutboundStream>> streams_;

@@ -104,6 +104,15 @@ bool Witness::is_needed() const {
           !get_group().witnesses.empty());
 }
 
+// Until the generation ends, nothing distinguishes those records from the remaining nodes' log.
+bool Witness::may_have_discarded_history() const {
+  const View& view = context_.view;
+  const Member self = context_.get_self();
+  return view.is_discarding_epochs &&
+         (self.node == kArbitratorId ? !is_restarted_holder(view, get_group(), self)
+                                     : may_have_discarded_log(view, self.node));
+}
+
 bool Witness::install_view() {
   const bool is_new_generation =
       std::exchange(generation_, context_.view.get_generation()) != context_.view.get_generation();
@@ -116,7 +125,7 @@ bool Witness::install_view() {
   if (!is_listed_ || is_new_generation) {
     remove_mirror();
   }
-  if (!is_listed_ && !(has_unlisted_records_ && is_needed())) {
+  if (!is_listed_ && (!(has_unlisted_records_ && is_needed()) || may_have_discarded_history())) {
     log_.discard_archive();
     return false;
   }

@@ -72,6 +72,7 @@ class Witness {
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_needed() const;
+  [[nodiscard]] bool may_have_discarded_history() const;
   [[nodiscard]] bool should_follow() const;
   void update_role();
   void remove_mirror();
