@@ -15,7 +15,7 @@ namespace tessdb {
 // backlog does not grow with the number of its clients. Not thread-safe.
 class SendWindow {
  public:
-  static constexpr std::uint32_t kPingsPerWindow = 8;
+  static constexpr std::uint32_t kPingsPerWindow = 4;
   static constexpr std::uint32_t kMinSize = 32;
   static constexpr std::uint32_t kMaxSize = 2048;
   static constexpr Duration kTargetDelay = 50ms;

@@ -120,7 +120,7 @@ bool LivenessGuard::handle_message(const Message& message, TimePoint now) {
                if (message.sender == collector_ && message.incarnation == collector_incarnation_) {
                  is_collector_late_ = false;
                  if (confirmation.round == started_round_ && !is_complete(started_round_)) {
-                   record_duration(now);
+                   duration_.record_round(now - start_time_);
                    complete_round();
                  }
                }
@@ -152,14 +152,9 @@ void LivenessGuard::handle_reply(const Message& message, const LivenessReply& re
   }
   if (std::ranges::all_of(
           groups_, [&](const Group& group) { return group.answered_round == reply.round; })) {
-    record_duration(now);
+    duration_.record_round(now - start_time_);
     complete_round();
   }
-}
-
-// The limit keeps one outage from delaying the timeouts of many later rounds.
-void LivenessGuard::record_duration(TimePoint now) {
-  mean_duration_ += (std::min(now - start_time_, 2 * kRoundTimeout) - mean_duration_) / 16;
 }
 
 void LivenessGuard::complete_round() {
@@ -179,8 +174,8 @@ TimePoint LivenessGuard::poll(TimePoint now) {
     if (!is_round_requested_) {
       return kNever;
     }
-    const TimePoint earliest_time = start_time_ + 2 * mean_duration_ - kSlowRoundDuration;
-    if (mean_duration_ > kSlowRoundDuration && now < earliest_time) {
+    const TimePoint earliest_time = start_time_ + 2 * duration_.get_mean() - kSlowRoundDuration;
+    if (duration_.get_mean() > kSlowRoundDuration && now < earliest_time) {
       return earliest_time;
     }
     is_round_requested_ = false;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/replication/round_duration.h"
 #include "protocol/actor.h"
 #include "protocol/view.h"
 
@@ -93,14 +94,12 @@ class LivenessGuard {
 
   [[nodiscard]] Endpoint get_worker(const View& view, NodeId node) const;
   [[nodiscard]] std::vector<Source> list_sources(const View& view, const GroupView& group) const;
-  // On a slow network or under overload, a fixed `timeout` would multiply the probes of each round.
   [[nodiscard]] TimePoint get_deadline(Duration timeout) const {
-    return start_time_ + 3 * mean_duration_ + timeout;
+    return start_time_ + 3 * duration_.get_mean() + timeout;
   }
   void choose_collector(const View& view);
   void assign_round(RemoteRequest& remote);
   void handle_reply(const Message& message, const LivenessReply& reply, TimePoint now);
-  void record_duration(TimePoint now);
   void complete_round();
   void start_probing(TimePoint now);
   void repeat_probes(TimePoint now);
@@ -118,7 +117,7 @@ class LivenessGuard {
   LivenessRound completed_round_ = started_round_;
   bool is_round_requested_ = false;
   TimePoint start_time_;
-  Duration mean_duration_{};  // Of the recent rounds.
+  RoundDuration duration_;
   TimePoint retry_time_;
   TimePoint link_reset_time_;  // Of the last reset.
 };

@@ -121,6 +121,9 @@ TimePoint SplitGuard::poll(TimePoint now) {
 
 TimePoint SplitGuard::poll_rounds(TimePoint now) {
   if (is_complete(started_round_)) {
+    if (std::exchange(retry_time_, kNever) != kNever) {
+      duration_.record_round(now - start_time_);
+    }
     if (!std::exchange(is_round_requested_, false)) {
       return kNever;
     }
@@ -142,7 +145,7 @@ void SplitGuard::start_probing(TimePoint now) {
     probe_ack_sets();
   }
   context_.transport.send(leader_, SplitProbe{started_round_});
-  retry_time_ = now + kLeaderReplyTimeout;
+  retry_time_ = now + std::max(kLeaderReplyTimeout, 3 * duration_.get_mean());
 }
 
 // After a partition, a new connection does not wait for TCP's retransmission backoff.

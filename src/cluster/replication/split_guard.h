@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/replication/round_duration.h"
 #include "protocol/actor.h"
 #include "protocol/view.h"
 
@@ -81,7 +82,8 @@ class SplitGuard {
   bool is_leader_silent_ = false;
   TimePoint start_time_;
   TimePoint completed_start_time_ = TimePoint::min();
-  TimePoint retry_time_;
+  RoundDuration duration_;
+  TimePoint retry_time_ = kNever;  // Of the running round; poll resets it after that round.
   TimePoint link_reset_time_ = kNever;
 
   // The worker's own ack set in the last view, or empty if the arbitrator was no witness there.
