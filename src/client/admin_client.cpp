@@ -8,6 +8,9 @@
 namespace tessdb {
 namespace {
 
+// Limits how far late statuses extend the wait for the others.
+constexpr int kMaxStatusTimeoutFactor = 4;
+
 // Collects one Reply from each of several processes.
 template <typename Reply>
 class ReplyCollector final : public Actor {
@@ -21,9 +24,10 @@ class ReplyCollector final : public Actor {
     }
   }
 
-  void handle_message(const Message& message, TimePoint /*now*/) override {
+  void handle_message(const Message& message, TimePoint now) override {
     dispatch_message<Reply>(message, [&](Reply& reply) {
       if (reply.request_id == request_id_) {
+        last_reply_duration_ = now - start_time_;
         set_reply(message.sender.node, std::move(reply));
       }
     });
@@ -39,6 +43,7 @@ class ReplyCollector final : public Actor {
 
   TimePoint poll(TimePoint /*now*/) override { return kNever; }
 
+  [[nodiscard]] Duration get_last_reply_duration() const { return last_reply_duration_; }
   [[nodiscard]] bool is_complete() const { return unanswered_indexes_.empty(); }
   [[nodiscard]] bool is_unanswered(NodeId node) const { return unanswered_indexes_.contains(node); }
   [[nodiscard]] const std::vector<Result<Reply>>& get_replies() const { return replies_; }
@@ -55,6 +60,8 @@ class ReplyCollector final : public Actor {
   }
 
   std::uint64_t request_id_;
+  TimePoint start_time_ = std::chrono::steady_clock::now();
+  Duration last_reply_duration_{};
   std::map<NodeId, std::size_t> unanswered_indexes_;
   std::vector<Result<Reply>> replies_;
   std::map<NodeId, LinkFailure> link_failures_;
@@ -80,9 +87,15 @@ std::vector<Result<Reply>> AdminClient::query_processes(
     loop.send(get_control_endpoint(node), query);
   }
   const TimePoint start_time = std::chrono::steady_clock::now();
-  for (Duration elapsed{}; !collector.is_complete() && elapsed < timeout;
+  Duration extended_timeout = timeout;
+  for (Duration elapsed{}; !collector.is_complete() && elapsed < extended_timeout;
        elapsed = std::chrono::steady_clock::now() - start_time) {
-    loop.run_once(collector, timeout - elapsed);
+    loop.run_once(collector, extended_timeout - elapsed);
+    if constexpr (std::is_same_v<Reply, NodeStatus>) {
+      // While processes answer this late, the silence of another one does not show that it is down.
+      extended_timeout = std::clamp(2 * collector.get_last_reply_duration(), timeout,
+                                    kMaxStatusTimeoutFactor * timeout);
+    }
     if (is_sufficient != nullptr && std::ranges::any_of(collector.get_replies(), is_sufficient)) {
       break;
     }

@@ -34,6 +34,7 @@ class AdminClient {
   [[nodiscard]] const std::vector<ProcessConfig>& get_processes() const { return processes_; }
 
   // Asks all processes in parallel. The result is indexed by NodeId, with kNotFound for other IDs.
+  // A late reply extends `timeout` to twice its delay, and at most fourfold.
   std::vector<Result<NodeStatus>> get_statuses(Duration timeout, bool includes_metrics = false);
   Result<NodeStatus> get_status(NodeId node, Duration timeout, bool includes_metrics = false);
 
