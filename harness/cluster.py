@@ -210,10 +210,14 @@ class Cluster:
         return sum(node["metrics"].get(name, 0) for node in self.get_status("--metrics")["nodes"]
                    if node["pid"])
 
-    def wait_for_status(self, predicate: Callable[[Json], object], description: str) -> None:
+    def wait_for_status(self, predicate: Callable[[Json], object], description: str) -> Json:
+        """Return the first status that satisfies `predicate`."""
+        def get_matching_status() -> Json:
+            status = self.get_status()
+            return status if predicate(status) else {}
+
         try:
-            wait_until(lambda: predicate(self.get_status()), description,
-                       self.options.wait_timeout_seconds)
+            return wait_until(get_matching_status, description, self.options.wait_timeout_seconds)
         except TimeoutError as error:
             error.add_note(self.run_command("status", check=False).stdout)
             raise

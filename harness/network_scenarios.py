@@ -18,8 +18,7 @@ def _list_other_processes(trial: Trial) -> list[int]:
 def _split_off_nodes(trial: Trial, losing_side: list[int], restart: bool = False) -> None:
     winning_side = [node_id for node_id in trial.cluster.process_ids if node_id not in losing_side]
     with trial.split_network(winning_side, losing_side):
-        trial.wait_for_failover(losing_side)
-        trial.wait_for_refusal(losing_side)
+        trial.wait_for_refusal(losing_side, last_status=trial.wait_for_failover(losing_side))
         if restart:
             trial.cluster.kill_nodes(*losing_side)
             trial.cluster.start_nodes(*losing_side)

@@ -62,21 +62,25 @@ class Trial:
         self.cluster.wait_until_live()
         self.record_timing("time_to_rejoin_ms")
 
-    def wait_for_refusal(self, node_ids: Sequence[int]) -> None:
-        self.cluster.wait_for_status(
-            lambda status: all(node["pid"] and not node["serving"] for node in status["nodes"]
-                               if node["id"] in node_ids),
-            f"nodes {node_ids} to refuse requests")
+    def wait_for_refusal(self, node_ids: Sequence[int], last_status: Json | None = None) -> None:
+        """Use `last_status` if it shows the refusal, since a status can take 1 s on a busy host."""
+        def are_refusing(status: Json) -> bool:
+            return all(node["pid"] and not node["serving"] for node in status["nodes"]
+                       if node["id"] in node_ids)
+
+        if last_status is None or not are_refusing(last_status):
+            self.cluster.wait_for_status(are_refusing, f"nodes {node_ids} to refuse requests")
         self.record_timing("time_to_refuse_ms")
 
-    def wait_for_failover(self, node_ids: Sequence[int]) -> None:
-        """Wait until every partition has a serving primary, and none is on `node_ids`."""
-        self.cluster.wait_for_status(
+    def wait_for_failover(self, node_ids: Sequence[int]) -> Json:
+        """Return the first status in which all primaries serve, and none is on `node_ids`."""
+        first_status = self.cluster.wait_for_status(
             lambda status: status["serving"] and not status["offline_groups"] and all(
                 node["id"] not in node_ids and node["serving"]
                 for node in status["nodes"] if node["primary_count"]),
             f"the failover from nodes {node_ids}")
         self.record_timing("time_to_serve_ms")
+        return first_status
 
     @contextlib.contextmanager
     def pause_nodes(self, *node_ids: int, waits_for_rejoin: bool = True) -> Iterator[None]:
