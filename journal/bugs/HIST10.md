@@ -25,6 +25,6 @@
   The wrong guess was that there were too many rounds. Under load each round missed its timeouts, and so sent three times the probes.
 - **Pauses between slow rounds:** with the later fixes, the test on a slow network failed with 85,896 commits. Rounds now pause for the excess of
   their mean duration over 5 ms, which gives 87,029 and delays a write by up to 15 ms there. Eight settings of the pause gave 86,258 to 87,091,
-  two of them below the limit, so the margin is small and an unrelated change can fail that test again.
+  two of them below the limit, so the margin was small until [MEMB201](MEMB201.md).
 - **Test:** `test_recovery_keeps_writes_that_started_after_the_stop` in `tests/fault/test_group_loss.py`, and `LivenessGuardScenarioTest`.
   `SplitGuardScenarioTest.OnlyOneSideCommitsWhereverTheArbitratorIs` now sees the commit of the leader's side through a read, and requires that it is not acknowledged.
