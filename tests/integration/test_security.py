@@ -175,3 +175,13 @@ def test_credentials_command_ignores_the_lock_of_a_data_directory(start_cluster)
     fcntl.flock(descriptor, fcntl.LOCK_EX)
     assert "gateway.test" in cluster.run_command("credentials", "--host", "gateway.test",
                                                  timeout=10).stdout
+
+
+@pytest.mark.parametrize("group", ["P-384", "X448", "ffdhe3072"])
+def test_cluster_starts_on_host_with_one_tls_group(start_cluster, tmp_path, monkeypatch, group):
+    path = tmp_path / "openssl.cnf"
+    path.write_text("openssl_conf = init\n[init]\nssl_conf = ssl\n[ssl]\nsystem_default = tls\n"
+                    f"[tls]\nGroups = {group}\n")
+    monkeypatch.setenv("OPENSSL_CONF", str(path))
+    cluster = start_cluster(node_count=2, settings={"security.tls_on_loopback": True})
+    assert cluster.get_status()["arbitrator"]["pid"]
