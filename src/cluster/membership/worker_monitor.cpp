@@ -98,6 +98,7 @@ void WorkerMonitor::handle_link_failure(Endpoint endpoint, LinkFailure failure,
     return;
   }
   if (failure == LinkFailure::kRefused) {
+    discount_own_pause(now);
     peer->is_stopped = true;
     next_deadline_ = now;
   } else if (endpoint == get_endpoint(*peer) && std::exchange(peer->may_reconnect, false)) {
@@ -141,6 +142,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
   if (next_deadline_ == kNever) {
     last_run_time_ = next_heartbeat_ = slowness_window_end_ = now;
   }
+  discount_own_pause(now);
   link_prober_.install_view(view);
   std::map<Endpoint, bool> workers = list_watched_workers(view, context_);
   for (Peer& peer : peers_) {
@@ -202,6 +204,7 @@ void WorkerMonitor::handle_progress_reply(Member sender, Lane lane, const Thread
   if (peer == nullptr || sender != peer->member) {
     return;
   }
+  discount_own_pause(now);
   const ThreadProgress previous = std::exchange(peer->progress, progress);
   if (progress.iteration_count == previous.iteration_count &&
       progress.cpu_time > previous.cpu_time) {
@@ -230,7 +233,8 @@ void WorkerMonitor::end_silence(Peer& peer, TimePoint now) {
   peer.silence_start = now;
 }
 
-// A worker that did not run cannot tell whether its peers did.
+// A worker that did not run cannot tell whether its peers did. Call this before
+// next_deadline_ is set to `now`, which would hide the pause.
 void WorkerMonitor::discount_own_pause(TimePoint now) {
   const Duration elapsed = now - std::exchange(last_run_time_, now);
   if (now - kWorkerHeartbeatInterval / 2 <= next_deadline_) {
@@ -238,6 +242,9 @@ void WorkerMonitor::discount_own_pause(TimePoint now) {
   }
   for (Peer& peer : peers_) {
     peer.silence_start = std::min(now, peer.silence_start + elapsed);
+    // It sent no query either, and needs two replies to see that the peer computes.
+    peer.last_computation =
+        std::min(now, std::max(peer.last_contact, peer.last_computation) + elapsed);
   }
 }
 

@@ -49,9 +49,10 @@ class WorkerMonitor final : public Actor {
     // The last contact or accepted progress reply, advanced by the time for which this worker did
     // not run.
     TimePoint silence_start;
-    bool is_queried = false;     // About the current silence.
-    ThreadProgress progress;     // From the last progress reply.
-    TimePoint last_computation;  // When a reply last showed CPU time in an unfinished iteration.
+    bool is_queried = false;  // About the current silence.
+    ThreadProgress progress;  // From the last progress reply.
+    // When a reply last showed CPU time in an unfinished iteration; advanced like silence_start.
+    TimePoint last_computation;
     TimePoint next_link_reset;
     TimePoint last_heartbeat;
     SlownessDetector slowness;

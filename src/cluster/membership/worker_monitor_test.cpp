@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "cluster/membership/test_facts.h"
 #include "testing/sim_kernel/log_capture.h"
 
@@ -55,6 +57,95 @@ TEST_F(WorkerMonitorTest, DelaysOfAJoiningWorkerDoNotRaiseItsTimeout) {
 TEST_F(WorkerMonitorTest, DelaysOfARestoringWorkerDoNotRaiseItsTimeout) {
   monitor_->set_restoring(true);
   EXPECT_EQ(get_timeout_after_delays(/*is_live=*/true), 30ms);
+}
+
+// Records the suspected nodes, and reports that its worker computes in one endless iteration.
+class ControlStub final : public Actor {
+ public:
+  ControlStub(const ActorContext& context, std::set<NodeId>& suspects)
+      : context_(context), suspects_(suspects) {}
+
+  void handle_message(const Message& message, TimePoint /*now*/) override {
+    dispatch_message<WorkerSuspicions>(message, [&](const WorkerSuspicions& report) {
+      for (const Suspicion& suspicion : report.suspicions) {
+        suspects_.insert(suspicion.suspect.node);
+      }
+    });
+    dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {
+      progress_.cpu_time += 1ms;
+      context_.transport.send(message.sender, WorkerProgressReply{query.lane, progress_});
+    });
+  }
+  TimePoint poll(TimePoint now) override {
+    last_poll_time_ = now;
+    return kNever;
+  }
+  [[nodiscard]] TimePoint get_last_poll_time() const { return last_poll_time_; }
+
+ private:
+  ActorContext context_;
+  std::set<NodeId>& suspects_;
+  ThreadProgress progress_{.iteration_count = 1};
+  TimePoint last_poll_time_;
+};
+
+// Runs the monitor of node 1 in a group of three, in which the worker of node 2 sends nothing.
+class WorkerPauseTest : public testing::Test {
+ protected:
+  static constexpr Endpoint kEndpoint = get_worker_endpoint(NodeId{1}, 0);
+
+  WorkerPauseTest() {
+    for (Member& member : view_.groups[0].live) {
+      simulation_.start_process(
+          member.node, {kControlLane, kEndpoint.lane},
+          [this](const ActorContext& context, FileSystem& /*files*/) -> std::unique_ptr<Actor> {
+            if (context.self == kEndpoint) {
+              return std::make_unique<WorkerMonitor>(context);
+            }
+            return std::make_unique<ControlStub>(context, suspects_);
+          });
+      member.incarnation = simulation_.get_incarnation(member.node);
+    }
+    simulation_.get_scheduler().run_for(1ms);
+    simulation_.inject_message(kEndpoint, kEndpoint, InstallView{view_});
+    simulation_.get_scheduler().run_for(5ms);
+  }
+
+  [[nodiscard]] bool is_node_2_suspected_within(Duration duration) {
+    simulation_.get_scheduler().run_for(duration);
+    return suspects_.contains(NodeId{2});
+  }
+
+  std::set<NodeId> suspects_;
+  View view_ = TestFacts(1, 3).get_view();
+  sim::Simulation simulation_{{}, 1};
+  sim::LogCapture log_capture_{simulation_, spdlog::level::off};
+};
+
+TEST_F(WorkerPauseTest, PeerThatBecameBusyDuringThePauseIsSuspectedOnlyAfterTheBusyTimeout) {
+  simulation_.pause_thread(kEndpoint, 1s);
+  EXPECT_FALSE(is_node_2_suspected_within(4900ms));
+  EXPECT_TRUE(is_node_2_suspected_within(400ms));
+}
+
+TEST_F(WorkerPauseTest, ViewThatArrivesDuringThePauseCausesNoSuspicion) {
+  simulation_.pause_thread(kEndpoint, 1s);
+  simulation_.inject_message(kEndpoint, kEndpoint, InstallView{view_});
+  EXPECT_FALSE(is_node_2_suspected_within(1010ms));
+}
+
+TEST_F(WorkerPauseTest, RefusalByAnotherNodeDuringThePauseCausesNoSuspicion) {
+  const auto& control =
+      dynamic_cast<ControlStub&>(simulation_.get_actor(get_control_endpoint(kEndpoint.node)));
+  simulation_.get_scheduler().run_for(1ms);
+  simulation_.pause_thread(kEndpoint, 1s);
+  const TimePoint resume_time = control.get_last_poll_time() + 1s;
+  Actor& monitor = simulation_.get_actor(kEndpoint);
+  monitor.handle_link_failure(get_worker_endpoint(NodeId{3}, 0), LinkFailure::kRefused, "",
+                              resume_time);
+  monitor.poll(resume_time);
+  EXPECT_FALSE(is_node_2_suspected_within(1010ms));
+  EXPECT_TRUE(suspects_.contains(NodeId{3}));
 }
 
 }  // namespace
