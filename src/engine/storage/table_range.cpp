@@ -4,6 +4,7 @@
 
 #include "engine/program/key_encoding.h"
 #include "engine/program/program_errors.h"
+#include "engine/storage/tree_node.h"
 
 namespace tessdb {
 
@@ -75,20 +76,29 @@ std::size_t TableRange::count_search_steps() const {
 }
 
 void TableRange::visit_sorted_rows(RowVisitor visit) const {
-  std::vector<const Row*> rows;
+  struct SortEntry {
+    __uint128_t key_prefix = 0;  // Decides most comparisons without a cache miss for the row.
+    const Row* row = nullptr;
+  };
+  std::vector<SortEntry> entries;
   TableCursor cursor;
   table_.get_index().visit_rows(cursor, [&](const Row& row) {
-    if (bounds_.contains(row.get_key())) {
-      rows.push_back(&row);
+    if (const ByteView key = row.get_key(); bounds_.contains(key)) {
+      entries.push_back({AbbreviatedKey(key).get_number(), &row});
     }
     return true;
   });
-  const auto end = rows.begin() + std::min<std::ptrdiff_t>(std::ssize(rows), row_limit_);
-  std::partial_sort(rows.begin(), end, rows.end(), [&](const Row* left, const Row* right) {
-    return bounds_.is_descending ? right->get_key() < left->get_key()
-                                 : left->get_key() < right->get_key();
-  });
-  std::for_each(rows.begin(), end, [&](const Row* row) { visit(*row); });
+  const auto is_less = [](const SortEntry& left, const SortEntry& right) {
+    return left.key_prefix != right.key_prefix ? left.key_prefix < right.key_prefix
+                                               : left.row->get_key() < right.row->get_key();
+  };
+  const auto precedes = [&](const SortEntry& first, const SortEntry& second) {
+    return bounds_.is_descending ? is_less(second, first) : is_less(first, second);
+  };
+  const auto end = entries.begin() + std::min<std::ptrdiff_t>(std::ssize(entries), row_limit_);
+  std::nth_element(entries.begin(), end, entries.end(), precedes);
+  std::sort(entries.begin(), end, precedes);
+  std::for_each(entries.begin(), end, [&](const SortEntry& entry) { visit(*entry.row); });
 }
 
 RowVersion TableRange::compute_version(std::int64_t& row_budget) const {

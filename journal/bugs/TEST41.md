@@ -1,0 +1,15 @@
+# TEST41: repeated large reads fail on a slow machine
+
+- **Found by:** repeated runs of the test suite on loaded cores: `test_repeated_query_beside_writes[aggregate]` failed in 2 of 2.
+- **Symptom:** `SELECT count(*)` on a million rows failed with a backlog of large requests, a timeout or a failover, instead of
+  the expected limit error.
+- **Cause:** each attempt took about 300 ms, two thirds of it in `std::partial_sort`, with a cache miss for each comparison. On a
+  slower core, a worker is then silent for more than `link_timeout`. The client resends all its reads through another node, and
+  again when the worker answers. Reads have no identity, so every copy runs and causes further resends: up to 87 large attempts
+  for 8 queries. TEST40 added false suspensions.
+- **Fix:** the sort compares cached key prefixes, and selects before it sorts. The results are the same. Beside a process that
+  takes 30% of each core, the test failed in 7 of 14 runs. With this fix and that of TEST40, it failed in 0 of 10, each with
+  8 attempts.
+- **Still open:** any large read that blocks a worker for longer than `link_timeout` is resent and runs several times.
+  `docs/limits.md` advises a higher timeout on slow machines. Joining the copies needs an identity for reads, and was not tried.
+- **Test:** that test, unchanged.
