@@ -14,16 +14,23 @@ GATEWAY_COUNT = 16
 CLIENT_COUNT = 128
 
 
-@pytest.fixture(autouse=True)
-def confine_to_two_cores():
-    """Child processes inherit the affinity, and a priority above the tests that share the cores."""
-    cores, priority = os.sched_getaffinity(0), os.getpriority(os.PRIO_PROCESS, 0)
-    with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, priority - 5)
-    os.sched_setaffinity(0, sorted(cores)[-2:])
-    yield
-    os.setpriority(os.PRIO_PROCESS, 0, priority)
-    os.sched_setaffinity(0, cores)
+@pytest.fixture
+def cluster(start_cluster):
+    """Return a cluster on two cores. The test's later processes use the other cores, if any.
+
+    All of them inherit a priority above the tests that share the cores.
+    """
+    cores, priority = sorted(os.sched_getaffinity(0)), os.getpriority(os.PRIO_PROCESS, 0)
+    try:
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, 0, priority - 5)
+        os.sched_setaffinity(0, cores[-2:])
+        cluster = start_cluster()
+        os.sched_setaffinity(0, cores[:-2] or cores)
+        yield cluster
+    finally:
+        os.setpriority(os.PRIO_PROCESS, 0, priority)
+        os.sched_setaffinity(0, cores)
 
 
 def start_sysbench(server, log_path):

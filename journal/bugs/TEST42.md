@@ -1,0 +1,12 @@
+# TEST42: the test of hot rows fails at random
+
+- **Found by:** runs of the test suite, and a reviewer (a model), for whom it failed in 1 of 8 runs on two cores.
+- **Symptom:** `test_validation_of_hot_rows_through_several_gateways` fails with `the deadline passed ... after 2 attempts`.
+- **Cause:** the test. Its 16 gateways and 128 sysbench threads shared the cluster's two cores and took 6.4 of their 12 CPU seconds.
+  Commits waited for the nodes to get a core, not for retries as in DOC6. With a timeout of 2 s instead of 3 s, 3 of 3 runs failed,
+  so the margin was below 1.5.
+- **Fix:** the cluster keeps its two cores, and the clients use the other ones. The timeout, the clients and the duration are
+  unchanged. The nodes now finish about twice as many transactions, and 6 of 6 runs passed with a timeout of 2 s.
+  Release 0.3.0 still fails 3 of 3 runs.
+- **Still open:** on a machine with only two cores, the test is as before, and can fail.
+- **Failed attempt:** none in the product. The nodes' profile is flat: no function of tessdb takes more than 2.2%.
