@@ -39,3 +39,4 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | `check_recovery_cause` | Permits a recovery to the view's `last_kept_epoch` | Only after a declaration. The monitor does not check that epoch; the scenarios check their last commit |
 | Two tests of declarations that roll back | Delete the witness files, which now prevent that loss (MEMB150) | Kept, with the same assertions |
 | `EmptyPeerEndsTheWait...` | Restarts all peers instead of one | Kept |
+| `test_hot_row_validation.py` | The gateways and sysbench no longer share the two cores of the cluster (TEST42) | Release 0.3.0 still fails it. Not yet reviewed independently |
