@@ -1,6 +1,6 @@
 # MEMB133: a restarted arbitrator cannot prove that it acknowledged nothing (fixed)
 
-- **Found by:** the simulator, with seed 870000874 on 5e181f6: 1 of 2,000 new seeds. It has not been tried on real processes.
+- **Found by:** the simulator, with seed 870000874 on 5e181f6: 1 of 2,000 new seeds.
 - **Symptom:** the monitor reports a needless cluster recovery. Node 1 crashed, the arbitrator crashed 50 µs after the view that made it the witness of that group,
   and the group's other node crashed before the next arbitrator had read its files.
 - **Cause:** the arbitrator had installed that view, and left an empty tail in shared memory, which proves that it acknowledged nothing. It had released a log of the same
@@ -11,7 +11,10 @@
   ignored until the process has installed its writer's view.
 - **Twin:** the cause that was first suspected is real too. A worker that held one group's log had no `IdleMarker`, so it left no proof for another group whose witness it had become
   without its knowledge. The marker now has an entry for each group. The monitor does not model markers, so only the scenario detects this case.
-- **Limits:** the proof still needs the arbitrator's host to keep running. A crash between the removal and the creation of the marker leaves no proof, never a false one.
+- **Limits:** the proof still needs the arbitrator's host to keep running.
 - **Cost:** each worker of the arbitrator rewrites a small file in shared memory when it gains or releases a group's log.
 - **Tests:** `FilesOfAReleasedLogDoNotInvalidateAnEmptyTail` and `HolderOfOneLogProvesThatItAcknowledgedNothingOfAnotherGroup` in `ArbitratorLogScenarioTest`.
   Each ends in a cluster recovery without its fix. `test_seed_of_memb133_passes` runs the seed, which any change of the product makes a different run.
+- **Remainder, fixed:** the tester of the fixes (a model) killed the arbitrator after it had removed its marker and before it had written all mirrors. A recovery discarded 8 to 13 acknowledged rows
+  in 6 of 6 trials. The simulator cannot crash a process within a step. The worker now writes the mirrors first, and replaces the marker by a rename, so one proof always exists.
+  `test_crash_of_a_new_witness_causes_no_cluster_recovery` failed 3 of 3 runs without that.

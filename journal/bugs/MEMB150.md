@@ -16,3 +16,6 @@
 - **Test:** `test_absent_node_replaces_its_peer_after_a_cluster_stop`, and `WitnessLogScenarioTest.*AfterAClusterStop`.
   `DeclarationTest.RecoveryFallsBackToAnEarlierGeneration` and `test_declaration_asks_again_if_an_outdated_node_reports_its_disk_later` now delete the
   arbitrator's witness files, which would prevent the loss that they expect.
+- **Third twin,** found by the tester of the fixes (a model): epochs keep closing while the arbitrator exits, so it had acknowledged the record that closes the last watermark without
+  learning that it was committed. The fetched disk ended one epoch early, and `status` advised a backup (4 of 18 stops with 10 ms epochs). At a cluster stop, a witness now stores its whole log as
+  committed, as it does when a recovery ends the generation. The tester's script failed in trial 5 before, and passes 20 trials. `test_witness_log_reaches_the_last_watermark_of_a_cluster_stop` shows it only in some runs.

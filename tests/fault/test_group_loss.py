@@ -1,5 +1,8 @@
 """Acknowledged writes survive while all nodes of a group are down."""
 
+import ctypes
+import os
+import select
 import signal
 import time
 
@@ -7,6 +10,7 @@ import pytest
 
 from fault.client_shell import ClientShell, CounterWriter
 from harness.cluster import ARBITRATOR
+from harness.programs import prevent_preemption
 
 
 def open_client(cluster):
@@ -75,6 +79,62 @@ def test_empty_disk_of_a_declared_peer_does_not_hide_the_witness_log(start_clust
     cluster.wait_for_status(advises_declaration_of_the_empty_disk, "the advice")
     result = cluster.run_command("cluster", "declare-stopped", "--node", 1, "--yes")
     assert "withdrawn" not in result.stderr
+    assert client.wait_until_ok("read", "balance", key).values == ["7"]
+
+
+# Short epochs keep closing while the arbitrator exits, which is a race.
+@pytest.mark.parametrize("trial", range(3))
+def test_witness_log_reaches_the_last_watermark_of_a_cluster_stop(start_cluster, trial):
+    cluster = start_cluster(settings={"durability.epoch_interval": "10ms"})
+    client = open_client(cluster)
+    key = client.find_key(0)
+    cluster.wait_for_durable_epochs()
+    cluster.kill_nodes(2, 4)
+    client.wait_until_ok("upsert", "balance", key, 7)
+    cluster.wait_for_status(lambda status: status["nodes"][1].get("can_take_over"), "the backfill")
+    cluster.run_command("cluster", "stop")
+    for node_id in (ARBITRATOR, 1, 3):
+        cluster.wait_for_exit(node_id)
+    cluster.erase_disks(1)
+    cluster.start_nodes(*cluster.process_ids)
+    assert client.wait_until_ok("read", "balance", key).values == ["7"]
+
+
+def kill_arbitrator_as_it_becomes_a_witness(cluster):
+    """Pause the first rack, and kill the arbitrator when it has renamed a file in /dev/shm."""
+    in_moved_to = 0x80
+    directory = cluster.get_data_directory(ARBITRATOR).stat()
+    prefix = f"tessdb-{directory.st_dev}-{directory.st_ino}.".encode()
+    libc = ctypes.CDLL(None)
+    if (descriptor := libc.inotify_init()) < 0:
+        pytest.skip("no inotify instance is available")
+    try:
+        assert libc.inotify_add_watch(descriptor, b"/dev/shm", in_moved_to) >= 0
+        deadline = time.monotonic() + 10
+        with prevent_preemption():
+            cluster.send_signal(signal.SIGSTOP, 1, 3)
+            while time.monotonic() < deadline and not (
+                    select.select([descriptor], [], [], 1)[0]
+                    and prefix in os.read(descriptor, 65536)):
+                pass
+            os.kill(cluster.get_pid(ARBITRATOR), signal.SIGKILL)
+    finally:
+        os.close(descriptor)
+    cluster.wait_for_exit(ARBITRATOR)
+
+
+def test_crash_of_a_new_witness_causes_no_cluster_recovery(start_cluster):
+    cluster = start_cluster()
+    client = open_client(cluster)
+    key = client.find_key(0)
+    cluster.wait_for_durable_epochs()
+    client.require("upsert", "balance", key, 7)
+    kill_arbitrator_as_it_becomes_a_witness(cluster)
+    cluster.pause_and_kill_nodes(2, 4)
+    cluster.start_nodes(ARBITRATOR, 2, 4)
+    cluster.send_signal(signal.SIGCONT, 1, 3)
+    cluster.wait_until_live()
+    assert cluster.get_status()["generation"] == 1
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 

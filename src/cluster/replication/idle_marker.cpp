@@ -33,41 +33,45 @@ std::string IdleMarker::format_name(Incarnation incarnation) const {
                      context_.actor.get_worker_index(), context_.actor.get_worker_count());
 }
 
-void IdleMarker::install_view() {
+void IdleMarker::update_file(bool should_remove_held_groups) {
   const View& view = context_.view;
   if (context_.shared_memory == nullptr || view.arbitrator != context_.get_self()) {
     return;
   }
-  if (!std::exchange(is_admitted_, true)) {
+  if (should_remove_held_groups && !std::exchange(is_admitted_, true)) {
     remove_earlier_files();
   }
   FirstIdleViews first_views = first_idle_views_;
   first_views.resize(view.groups.size());
   for (std::size_t index = 0; index < view.groups.size(); ++index) {
-    if (contains_member(view.groups[index].list_log_holders(), view.arbitrator)) {
+    if (!contains_member(view.groups[index].list_log_holders(), view.arbitrator)) {
+      first_views[index] = first_views[index].value_or(view.number);
+    } else if (should_remove_held_groups) {
       first_views[index].reset();
-    } else if (!first_views[index]) {
-      first_views[index] = view.number;
     }
   }
   if (first_views == first_idle_views_) {
     return;
   }
-  remove_file();
-  if (std::ranges::any_of(first_views, [](const auto& first) { return first.has_value(); })) {
-    first_idle_views_ = std::move(first_views);
-    has_file_ = true;
-    if (const Status status = create_file(); !status.is_ok()) {
-      spdlog::warn("cannot record that the arbitrator holds no log of some groups: {}", status);
-      remove_file();
-    }
+  if (std::ranges::none_of(first_views, [](const auto& first) { return first.has_value(); })) {
+    return remove_file();
+  }
+  first_idle_views_ = std::move(first_views);
+  has_file_ = true;
+  if (const Status status = replace_file(); !status.is_ok()) {
+    spdlog::warn("cannot record that the arbitrator holds no log of some groups: {}", status);
+    remove_file();
   }
 }
 
-Status IdleMarker::create_file() {
-  TESSDB_ASSIGN_OR_RETURN(file, context_.shared_memory->open_file(
-                                    format_name(context_.actor.incarnation), {.create = true}));
-  return file->write_at(0, encode_to_string(first_idle_views_));
+Status IdleMarker::replace_file() {
+  FileSystem& files = *context_.shared_memory;
+  const std::string name = format_name(context_.actor.incarnation);
+  const std::string partial_name = name + ".partial";
+  std::ignore = files.remove_file(partial_name);  // An earlier error may have left it.
+  TESSDB_ASSIGN_OR_RETURN(file, files.open_file(partial_name, {.create = true}));
+  TESSDB_RETURN_IF_ERROR(file->write_at(0, encode_to_string(first_idle_views_)));
+  return files.rename_file(partial_name, name);
 }
 
 void IdleMarker::remove_file() {

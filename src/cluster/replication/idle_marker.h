@@ -11,8 +11,11 @@ class IdleMarker {
  public:
   explicit IdleMarker(const ReplicationContext& context) : context_(context) {}
 
-  // Call it for each view, before any witness acts on it. It has no effect on a data node.
-  void install_view();
+  // Call both for each view: the first before a witness removes its TailMirror, and the second
+  // after the new witnesses have written theirs, but before they acknowledge. So a crash always
+  // leaves one of the two proofs. They have no effect on a data node.
+  void add_released_groups() { update_file(/*should_remove_held_groups=*/false); }
+  void remove_held_groups() { update_file(/*should_remove_held_groups=*/true); }
   // Call it when the generation ends with a cluster stop.
   void remove_file();
   // Returns true if the view's arbitrator, an earlier process, has acknowledged no record of this
@@ -21,7 +24,8 @@ class IdleMarker {
 
  private:
   [[nodiscard]] std::string format_name(Incarnation incarnation) const;
-  Status create_file();
+  void update_file(bool should_remove_held_groups);
+  Status replace_file();
   void remove_earlier_files();
 
   const ReplicationContext& context_;

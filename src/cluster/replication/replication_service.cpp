@@ -197,7 +197,7 @@ void ReplicationService::install_view(View view, TimePoint now) {
     context_.is_addressable = worker_count == context_.actor.get_worker_count();
     worker_count = context_.actor.get_worker_count();
   }
-  idle_marker_.install_view();
+  idle_marker_.add_released_groups();
   if (was_live && !is_live_process(context_.view, context_.get_self())) {
     probe_links();
   }
@@ -216,6 +216,10 @@ void ReplicationService::install_view(View view, TimePoint now) {
     witness = witness->second.install_view() ? std::next(witness) : witnesses_.erase(witness);
   }
   update_witnesses();
+  for (auto& [partition, witness] : witnesses_) {
+    witness.update_mirror(now);
+  }
+  idle_marker_.remove_held_groups();
 }
 
 void ReplicationService::update_witnesses() {

@@ -66,6 +66,9 @@ void Witness::close_log(bool ends_generation) {
   }
   follower_.reset();
   if (ends_generation) {
+    // The record that closes the last durable epoch is committed, but the primary may not have said
+    // so yet. The next recovery discards whatever follows it.
+    log_.get_recent_log().advance_commit(log_.get_tail().lsn);
     remove_mirror();
   }
   if (is_listed_) {
@@ -249,12 +252,16 @@ void Witness::record_requirements(Lsn common_durable_lsn, std::uint64_t max_grou
   }
 }
 
-TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
+void Witness::update_mirror(TimePoint now) {
   if (is_closed_ && !log_.has_pending_write() && !log_.has_failed_tail_write()) {
     remove_mirror();
   } else if (mirror_) {
     mirror_->update_file(now);
   }
+}
+
+TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
+  update_mirror(now);
   if (follower_) {
     follower_->set_witness_state(
         log_.get_archive().get_synced_lsn(),

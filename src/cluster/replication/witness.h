@@ -32,6 +32,7 @@ class Witness {
   [[nodiscard]] bool install_view();
   // Handles replication messages and the replies of the witness lane.
   void handle_message(Member sender, const Message& message, TimePoint now);
+  void update_mirror(TimePoint now);
   // While `is_memory_full`, it acknowledges nothing, so the group's commits wait for this disk.
   TimePoint poll(bool is_memory_full, TimePoint now);
 
