@@ -279,7 +279,8 @@ Status check_compatibility(const View& view, NodeId self) {
 }
 
 bool may_have_discarded_log(const View& view, NodeId node) {
-  return view.is_discarding_epochs && find_member(view.get_group(node).live, node) == nullptr;
+  return std::ranges::count(view.excluded_processes, node) > 0 &&
+         (node == kArbitratorId || find_member(view.get_group(node).live, node) == nullptr);
 }
 
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch) {

@@ -142,10 +142,12 @@ struct View {
   bool is_discarding_epochs = false;
   // Once known: the epoch at which that generation ends. Partitions enter only the next one.
   std::optional<Epoch> last_kept_epoch;
-  // The nodes that were not live at the last such end, and the generation that followed. Their
+  // The nodes that the last such declaration excluded, and the generation that followed. Their
   // disks may have another history in the earlier generations, also for epochs that were kept.
   std::vector<NodeId> diverged_disks;
   std::uint32_t diverged_disks_generation = 0;
+  // While `is_discarding_epochs`: the processes that were declared or silent at that declaration.
+  std::vector<NodeId> excluded_processes;
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -228,8 +230,8 @@ bool is_well_formed(const View& view);
 // build does not support its active version.
 Status check_compatibility(const View& view, NodeId self);
 
-// Returns true if a declaration is ending the generation, and the data node `node` is not live. Its
-// memory and disk may then have the history of the declared processes.
+// Returns true if a declaration is ending the generation, and the memory or disk of `node` may have
+// the history of the declared processes. That is never assumed of a live data node.
 bool may_have_discarded_log(const View& view, NodeId node);
 
 // Returns true if a cluster recovery discarded `epoch`.

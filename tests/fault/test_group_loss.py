@@ -138,6 +138,30 @@ def test_crash_of_a_new_witness_causes_no_cluster_recovery(start_cluster):
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 
+def lose_rack_while_two_nodes_are_down(start_cluster):
+    """Leave node 1 and the arbitrator running. Return the cluster, a client and a written key."""
+    cluster = start_cluster(node_count=6)
+    client = open_client(cluster)
+    key = client.find_key(1)
+    cluster.send_signal(signal.SIGTERM, 3)
+    cluster.wait_for_exit(3)
+    cluster.kill_nodes(5)
+    client.wait_until_ok("upsert", "balance", key, 7)
+    cluster.wait_for_status(
+        lambda status: all(status["nodes"][index].get("can_take_over") for index in (2, 4)),
+        "the backfill")
+    cluster.wait_for_durable_epochs(5)
+    cluster.pause_and_kill_nodes(2, 4, 6)
+    time.sleep(2)
+    return cluster, client, key
+
+
+def test_returning_nodes_replace_a_rack_that_failed_without_them(start_cluster):
+    cluster, client, key = lose_rack_while_two_nodes_are_down(start_cluster)
+    cluster.start_nodes(3, 5)
+    assert client.wait_until_ok("read", "balance", key).values == ["7"]
+
+
 def test_replacement_of_the_arbitrator_keeps_its_witness_log(start_cluster):
     """Follows "Replacing the arbitrator" in docs/runbook.md."""
     cluster = start_cluster(settings={"replication.retained_log_bytes": "16KiB",

@@ -73,6 +73,13 @@ void plan_discarded_epochs(ViewDraft& draft) {
   record_declaration(facts, next);
   if (facts.may_discard_views()) {
     next.is_discarding_epochs = true;
+    for (const NodeId node : facts.get_view().topology.list_processes()) {
+      if ((facts.get_node(node).report == nullptr ||
+           facts.get_recovery_evidence().declared_stopped[node.value]) &&
+          std::ranges::count(next.excluded_processes, node) == 0) {
+        next.excluded_processes.push_back(node);
+      }
+    }
     for (GroupView& group : next.groups) {
       group.term = group.has_ack_set() ? next.number : group.term;
     }
@@ -80,7 +87,8 @@ void plan_discarded_epochs(ViewDraft& draft) {
   }
   // The copy of an admitted node is of the epoch after the kept one.
   if (next.last_kept_epoch && std::ranges::any_of(list_live_nodes(next), [&](Member member) {
-        return may_have_discarded_log(facts.get_view(), member.node);
+        return !next.get_group(member.node).is_promoting &&
+               !contains_member(facts.get_view().get_group(member.node).live, member);
       })) {
     ++next.last_kept_epoch->number;
   }

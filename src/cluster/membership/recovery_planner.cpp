@@ -64,10 +64,6 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
   }
 }
 
-bool is_listed_as_live(const View& view, NodeId node) {
-  return find_member(view.get_group(node).live, node) != nullptr;
-}
-
 // Marks every epoch above `restart_epoch` as lost, also in the generations of discarded views.
 void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts) {
   const bool was_discarding = std::exchange(view.is_discarding_epochs, false);
@@ -82,9 +78,13 @@ void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts)
       1 + (skips_generations ? facts.get_skip_factor() * kMaxDiscardedGenerationCount : 0),
       restart_epoch);
   if (was_discarding) {
+    // A node that has not been admitted since an earlier declaration still has that history.
+    std::ranges::copy(view.diverged_disks, std::back_inserter(view.excluded_processes));
     view.diverged_disks = view.topology.list_members();
-    std::erase_if(view.diverged_disks, [&](NodeId node) { return is_listed_as_live(view, node); });
+    std::erase_if(view.diverged_disks,
+                  [&](NodeId node) { return !may_have_discarded_log(view, node); });
     view.diverged_disks_generation = view.get_generation();
+    view.excluded_processes.clear();
   }
 }
 

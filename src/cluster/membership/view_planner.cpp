@@ -43,10 +43,23 @@ class ViewPlanner {
     if (!draft_.has_cause() && facts_.has_unfinished_round()) {
       draft_.add_cause("completed an interrupted view change");
     }
+    if (would_lose_quorum()) {
+      return std::nullopt;
+    }
     return draft_.has_cause() ? draft_.take_proposal() : plan_finalization(facts_);
   }
 
  private:
+  // The arbitrator as a witness changes the quorum rule. If the processes that answer are no quorum
+  // under it, nothing would serve, and they could not even promote the replicas that return.
+  [[nodiscard]] bool would_lose_quorum() const {
+    return !is_arbitrator_witness(view_) && is_arbitrator_witness(next_) &&
+           draft_.is_connected(next_.arbitrator) &&
+           std::ranges::count(facts_.get_recovery_evidence().declared_stopped, true) == 0 &&
+           !get_quorum_value(next_,
+                             [&](Member voter) { return facts_.find_report(voter) != nullptr; });
+  }
+
   void apply_to_groups(void (ViewPlanner::*step)(GroupId, GroupView&)) {
     for (GroupId group_id; group_id.value < view_.topology.group_count; ++group_id.value) {
       if (!next_.is_vacant(group_id)) {

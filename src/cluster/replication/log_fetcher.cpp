@@ -81,6 +81,10 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response, T
   } else if (response.requester_tail == log_.get_tail() &&
              response.requester_commit_lsn == log_.get_commit_lsn()) {
     holder.availability = response.availability;
+    if (std::exchange(holder.is_collecting, response.is_collecting) &&
+        response.availability != RecordAvailability::kAbsent) {
+      state_ = std::min(state_, LogState::kFarBehind);
+    }
     holder.has_failed |= is_piece_response;
     if (response.availability != RecordAvailability::kPresent &&
         !std::exchange(holder.is_exhausted, true) && !has_all_commits()) {
@@ -187,6 +191,12 @@ bool LogFetcher::is_stalled() const {
 bool LogFetcher::expects_records() const {
   return stalled_round_count_ <= kMaxStalledRoundCount ||
          has_holder(RecordAvailability::kPresent) || has_holder(RecordAvailability::kUnknown);
+}
+
+bool LogFetcher::has_collecting_witness() const {
+  return std::ranges::any_of(holders_, [&](const auto& entry) {
+    return entry.second.is_collecting && has_recent_contact(entry.first);
+  });
 }
 
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {

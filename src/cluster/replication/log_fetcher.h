@@ -27,7 +27,10 @@ class LogFetcher {
 
   // Returns true if `response` changed the log.
   bool handle_response(Member sender, const FetchResponse& response, TimePoint now);
-  void record_refusal(NodeId node) { holders_[node].contact_round = round_count_; }
+  void record_refusal(NodeId node) {
+    holders_[node].contact_round = round_count_;
+    holders_[node].is_collecting = false;
+  }
   TimePoint poll(TimePoint now);
 
   // Returns true if the log has every record that was committed before the current term. The
@@ -41,11 +44,14 @@ class LogFetcher {
   [[nodiscard]] bool is_stalled() const;
   // Returns false if no record has arrived for 20 rounds, and no process offers the next one.
   [[nodiscard]] bool expects_records() const;
+  // Returns true while a witness collects older records, which may still extend the log.
+  [[nodiscard]] bool has_collecting_witness() const;
 
  private:
   struct Holder {
     bool is_exhausted = false;  // It cannot extend the log as it is now.
     bool has_failed = false;    // A request for pieces has shown that.
+    bool is_collecting = false;
     RecordAvailability availability = RecordAvailability::kAbsent;
     std::uint64_t piece_request = 0;             // The ID of the last request for pieces.
     bool is_sending = false;                     // Answers to that request may still arrive.

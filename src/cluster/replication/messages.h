@@ -117,6 +117,8 @@ struct FetchResponse {
   RecordAvailability availability = RecordAvailability::kAbsent;
   bool has_next_piece = false;  // Another response to this request or an earlier one follows.
   LogPiece piece;  // Contains the first record that the requester lacks, if the witness has it.
+  // Set in the answer to a probe: the first witnesses still collect their older records.
+  bool is_collecting = false;
 };
 
 // New witness to another witness or the primary: asks for the records up to `base`.

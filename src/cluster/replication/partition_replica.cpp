@@ -330,15 +330,19 @@ void PartitionReplica::update_fetcher(TimePoint now) {
                      is_urgent ? now : now + context_.settings.retransmit_interval);
   }
   if (follower_) {
-    follower_->set_accepts_copy(
-        !can_fetch || get_log_state() >= LogState::kBlocked ||
-        (fetcher_ && (fetcher_->is_falling_behind() || fetcher_->is_stalled())));
+    const bool needs_copy = get_log_state() >= LogState::kBlocked ||
+                            (fetcher_ && (fetcher_->is_falling_behind() || fetcher_->is_stalled()));
+    follower_->set_accepts_copy(!can_fetch ||
+                                (needs_copy && !(fetcher_ && fetcher_->has_collecting_witness())));
   }
 }
 
 void PartitionReplica::stop_fetcher() {
   if (fetcher_) {
-    fetched_state_ = fetcher_->get_state();
+    // The next fetcher must not accept a copy before that witness has answered again.
+    fetched_state_ = fetcher_->has_collecting_witness()
+                         ? std::min(fetcher_->get_state(), LogState::kFarBehind)
+                         : fetcher_->get_state();
     fetcher_.reset();
   }
 }

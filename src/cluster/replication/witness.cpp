@@ -111,9 +111,7 @@ bool Witness::is_needed() const {
 bool Witness::may_have_discarded_history() const {
   const View& view = context_.view;
   const Member self = context_.get_self();
-  return view.is_discarding_epochs &&
-         (self.node == kArbitratorId ? !is_restarted_holder(view, get_group(), self)
-                                     : may_have_discarded_log(view, self.node));
+  return may_have_discarded_log(view, self.node) && !is_restarted_holder(view, get_group(), self);
 }
 
 bool Witness::install_view() {
@@ -273,6 +271,14 @@ TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
   return std::min({deadline, poll_search(now), log_.poll(now)});
 }
 
+bool Witness::is_collecting() const {
+  return is_listed_ && follower_ &&
+         std::ranges::all_of(get_group().former_witnesses, std::ranges::empty,
+                             &WitnessSet::members) &&
+         (backfill_ || context_.is_reading_witness_files ||
+          (is_searching() && log_.has_earlier_archives() && search_.round_count <= 1));
+}
+
 void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn) {
   // If the stream is ahead of the installed view, a later view has ended the requester's term.
   if (request.term != get_group().term || log_.get_tail().term > request.term) {
@@ -281,6 +287,7 @@ void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn af
   FetchResponse response = make_fetch_response(request, log_.get_recent_log());
   if (request.window_bytes == 0 || response.tail <= response.requester_tail) {
     response.has_next_piece = log_.has_pending_read(requester.node);
+    response.is_collecting = is_collecting();
     if (response.tail > response.requester_tail && log_.contains(after_lsn + 1)) {
       response.availability = RecordAvailability::kPresent;
     } else if (context_.is_reading_witness_files ||

@@ -87,6 +87,9 @@ class Witness {
   [[nodiscard]] bool is_backfilling() const {
     return backfill_ && follower_ && follower_->has_stream();
   }
+  // Returns true until a witness without predecessors has taken over the records of the primary and
+  // of its own files.
+  [[nodiscard]] bool is_collecting() const;
   void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
   // Returns true if an absent replica's disk may lack records that only its peers have.
   [[nodiscard]] bool awaits_first_backfill() const;

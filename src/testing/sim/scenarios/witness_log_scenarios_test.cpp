@@ -502,6 +502,27 @@ TEST_P(WitnessLogScenarioTest, AbsentNodeTakesOverFromTheFirstCommitAfterARecove
   expect_takeover(write, 2);
 }
 
+TEST_P(WitnessLogScenarioTest, AbsentNodeStartsNoCopyWhileTheWitnessesOfARecoveryBackfill) {
+  options_.shape.group_count = 1;
+  options_.config.durability.checkpoint_interval = 100ms;
+  start_cluster();
+  pause_nodes({kA});
+  Call write = commit_write();
+  run_for(3500ms);
+  cut_power(cluster_->list_processes());
+  intercept_frames<StreamStart>(FrameAction::kHold, match_receiver(kArbitratorId));
+  const std::int64_t copy_count = get_counter("replication_copies_total");
+  start_nodes(cluster_->list_processes());
+  wait_until(
+      "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
+  run_for(300ms);
+  release_frames();
+  wait_until_healthy();
+  EXPECT_EQ(get_counter("replication_copies_total"), copy_count);
+  run_for(1500ms);  // The client learns the view.
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
 TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsErasedPeersAfterAClusterStop) {
   start_cluster();
   Call write = stop_cluster_without_a();
