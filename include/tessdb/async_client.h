@@ -85,6 +85,10 @@ class AsyncClient {
 
   // Schema changes are transactions: their results have an ID and an epoch.
   void create_table_async(TableSchema schema, TransactionCallback callback);
+  // Also fails with kConflict if `expected_version` is set and the schema has another version.
+  void create_table_at_version_async(TableSchema schema,
+                                     std::optional<SchemaVersion> expected_version,
+                                     TransactionCallback callback);
   void drop_table_async(std::string table, TransactionCallback callback);
   void add_column_async(std::string table, ColumnSchema column, TransactionCallback callback);
   void truncate_table_async(std::string table, bool restarts_sequences,

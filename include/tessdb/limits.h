@@ -35,6 +35,10 @@ inline constexpr std::size_t kMaxExaminedRowCount = 131072;
 // An operator costs one step, plus one for each 16 bytes of its text and bytes operands.
 inline constexpr std::size_t kMaxEvaluationStepCount = 8 << 20;
 
+// The results that a read or dry run without ranges or references gets from partitions other than
+// its home. A node with little free memory has a lower limit, but at least kMaxResultsSize.
+inline constexpr std::size_t kMaxRemoteResultsSize = 32 << 20;
+
 // For a program that reads ranges or follows references, in all partitions and executions.
 inline constexpr std::size_t kMaxTotalStepCount = 32 << 20;
 inline constexpr std::size_t kMaxTotalRowCount = 1 << 20;

@@ -85,6 +85,8 @@ struct TransactionOptions {
   // If set and the schema has another version, the transaction fails with kSchemaChanged, and `id`
   // stays unused.
   std::optional<SchemaVersion> schema_version{};
+  // If false, kMaxResultsSize replaces kMaxRemoteResultsSize, so the reply needs less memory.
+  bool allows_large_results = true;
 };
 
 // The result that a callback receives refers to the client's receive buffer. A copy of it, such as

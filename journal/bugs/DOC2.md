@@ -22,7 +22,8 @@
   its trimmed form, so that the rows of the other groups stay usable. A miss, an insert or another equality on a short value of such a
   column fails with 57P03 if one of its forms belongs to the offline group.
 - **Not covered:** until then, an equality on a whole primary key finds only one row if several forms of that key are stored. The library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
-  take two stored paddings of one value for duplicates.
+  take two stored paddings of one value for duplicates, because its entries keep the stored text that lookups of the library name.
+  `test_unique_key_is_refused_for_two_paddings_of_one_value` is expected to fail.
 - **Cost:** in a table of an earlier release, a program with a `char(n)` key shorter than `n` is dependent, and a miss or an insert
   involves a second partition. If a key or index has a `char` column, the first statement of each gateway thread waits for one scan.
   If that finds padded values, no index range uses their column, and an inserted row can take further requests.

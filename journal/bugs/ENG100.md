@@ -5,7 +5,7 @@
 - **Cause:** every upsert counted as the last assignment of its row's unique keys. The model had the same rule, so the two differed only
   after buffered writes.
 - **Fix:** only a write that inserts the row or assigns a unique column counts, in the engine and in the model.
-- **Remaining:** a row records one operation for all of its unique keys. So a later assignment of another unique key of that row
-  is still the one reported. The transaction fails in either case.
-- **Cost:** none.
-- **Test:** `UniqueKeyTest.DuplicateIsNotReportedForAnUpsertThatKeepsTheKey`.
+- **Twin:** a row recorded one operation for all of its unique keys, so a later assignment of another key of that row was reported.
+  The overlay now lists the repeated assignments of unique columns, and the model has an operation for each key.
+- **Cost:** 16 bytes for each such repeated assignment.
+- **Tests:** `UniqueKeyTest.DuplicateIsNotReportedForAnUpsertThatKeepsTheKey` and `DuplicateIsNotReportedForAnAssignmentOfAnotherKey`.

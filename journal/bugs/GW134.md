@@ -8,8 +8,10 @@
 - **Fix:** a write has a dry run if its output, or that of the main query, repeats a column of variable size or has more than four
   other repetitions. An output that is too large then fails with 53200 or 54000 before the commit.
 - **Twins:** a repetition inside the `WITH` query is fixed too. A column of a joined table was already checked with the join.
-- **Not covered:** without repetition, the tester's 14 unfetched results of 12 MB reached 250 to 255 MiB of 256. By the code, the
-  aggregates of a main query are also computed after the commit, and 255 of them can take 64 MiB for the largest values.
+- **Checked without a finding:** without repetition, the tester's 14 unfetched results of 12 MB reached 250 to 255 MiB of 256, which is within the limit.
+  The aggregates of a main query are computed after the commit, but equal ones are shared, so they copy a value at most twice. With 120 of them over
+  15 MB, 6 and 12 sessions that fetched nothing took 181 to 183 MiB of 256. A dry run for such statements changed nothing (181 to 192 MiB) and was not kept.
+  `test_aggregates_of_a_write_stay_within_the_memory_limit` has that case.
 - **Cost:** such a statement takes one more round trip, and its output is limited to 64 MiB. As a range write, it shares the
   remainder of GW29.
 - **Test:** `test_write_with_large_output_is_refused_before_its_commit` in `tests/gateway/test_session_memory.py`. Without the fix,

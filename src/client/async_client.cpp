@@ -209,8 +209,14 @@ void AsyncClient::wait_until_durable_async(Epoch epoch, StatusCallback callback)
 }
 
 void AsyncClient::create_table_async(TableSchema schema, TransactionCallback callback) {
+  create_table_at_version_async(std::move(schema), std::nullopt, std::move(callback));
+}
+
+void AsyncClient::create_table_at_version_async(TableSchema schema,
+                                                std::optional<SchemaVersion> expected_version,
+                                                TransactionCallback callback) {
   const std::uint64_t sequence_hash_seed = hash_partition_key(schema.name);
-  post(make_schema_change_task(CreateTable{std::move(schema), sequence_hash_seed},
+  post(make_schema_change_task(CreateTable{std::move(schema), sequence_hash_seed, expected_version},
                                std::move(callback)));
 }
 

@@ -49,7 +49,8 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   flags_ = kAllowBroadcastFlag | (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
            (options.waits_for_durability ? kReplyWhenDurableFlag : 0) |
            (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0) |
-           (submission.skips_unique_checks ? kSkipUniqueChecksFlag : 0);
+           (submission.skips_unique_checks ? kSkipUniqueChecksFlag : 0) |
+           (options.allows_large_results ? 0 : kLimitResultsFlag);
   decider_.reset();
   is_started_ = false;
   was_sent_ = false;

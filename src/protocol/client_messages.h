@@ -112,6 +112,8 @@ enum class ExecuteMode : std::uint8_t {
 inline constexpr std::uint8_t kLowPriorityFlag = 1;       // Runs last and is refused first.
 inline constexpr std::uint8_t kReplyWhenDurableFlag = 2;  // Delays a kWrite's reply.
 inline constexpr std::uint8_t kReturnReadSetFlag = 4;     // Fills ExecuteReply::read_set.
+// Limits the results of the participants to kMaxResultsSize, as for a write.
+inline constexpr std::uint8_t kLimitResultsFlag = 8;
 // Permits broadcast operations. A library of 0.3.0 could not parse their row counts.
 inline constexpr std::uint8_t kAllowBroadcastFlag = 32;
 inline constexpr std::uint8_t kSkipUniqueChecksFlag = 64;  // Only a kDryRun obeys it.

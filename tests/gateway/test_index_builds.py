@@ -103,6 +103,22 @@ def test_concurrent_constraints_do_not_share_a_name(connect):
             connections[0].execute("DROP TABLE IF EXISTS a, b, c, d")
 
 
+def test_table_with_a_colliding_name_is_never_visible(connect):
+    def create_table(connection, name):
+        return execute_statement(
+            connection, f"CREATE TABLE {name} (id int CONSTRAINT by_id UNIQUE)")["sqlstate"]
+
+    writer, *creators = connect(), connect(), connect()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for _ in range(30):
+            futures = [executor.submit(create_table, *pair) for pair in zip(creators, "ab")]
+            while not all(future.done() for future in futures):
+                for name in "ab":
+                    execute_statement(writer, f"INSERT INTO {name} VALUES (NULL)")
+            assert {future.result() for future in futures} == {None, b"42P07"}
+            writer.execute("DROP TABLE IF EXISTS a, b")
+
+
 def test_unique_key_is_built_beside_an_unfinished_one_with_duplicates(start_cluster):
     cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "1s"})
     with (open_gateway(cluster) as server, open_gateway(cluster) as other_server,

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import itertools
+import time
 
 import psycopg
 import pytest
@@ -81,3 +82,23 @@ def test_error_after_a_range_write_in_a_with_query_aborts_it(connections):
         assert execute_statement(
             connection, f"WITH d AS (DELETE FROM item RETURNING id) SELECT {query}")["sqlstate"]
     assert connection.execute("SELECT count(*) FROM item").fetchone() == (36_000,)
+
+
+def test_sessions_of_two_gateways_take_turns_at_the_first_row_of_a_range(cluster):
+    statement = ("WITH q AS (SELECT id FROM item ORDER BY turn LIMIT 1 FOR UPDATE) "
+                 "UPDATE item SET turn = turn + 1 FROM q WHERE item.id = q.id")
+
+    def run_statements(server):
+        with open_connection(server) as connection:
+            sqlstates = set()
+            while time.monotonic() < end_time:
+                sqlstates.add(execute_statement(connection, statement)["sqlstate"])
+            return sqlstates
+
+    with (open_gateway(cluster, 1) as first, open_gateway(cluster, 1) as second,
+          concurrent.futures.ThreadPoolExecutor(32) as executor):
+        first.run_psql("CREATE TABLE item (id int PRIMARY KEY, turn int DEFAULT 0)",
+                       "CREATE INDEX ON item (turn)", "COPY item (id) FROM STDIN",
+                       input="".join(f"{key}\n" for key in range(1000)))
+        end_time = time.monotonic() + 12  # The gateway repeats a statement for 10 s.
+        assert set().union(*executor.map(run_statements, 16 * [first, second])) == {None}

@@ -157,3 +157,22 @@ def test_write_with_large_output_is_refused_before_its_commit(start_small_cluste
         assert connection.execute("SELECT count(*) FROM item WHERE kind = 2").fetchone() == (0,)
         assert connection.execute("UPDATE item SET kind = 2 WHERE id < 10 RETURNING data, data"
                                   ).fetchall() == 10 * [("x" * 2000, "x" * 2000)]
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="the test measures memory")
+def test_aggregates_of_a_write_stay_within_the_memory_limit(start_small_cluster):
+    host_bytes = 256 << 20
+    names = [f"data_{index}" for index in range(60)]
+    statement = (f"WITH q AS (UPDATE item SET kind = 2 RETURNING {', '.join(names)}) SELECT "
+                 + ", ".join(f"min({name}), max({name})" for name in names) + " FROM q")
+    with (open_gateway(start_small_cluster(host_bytes // 2, node_count=2), 1) as server,
+          open_connection(server) as loader, contextlib.ExitStack() as cleanup):
+        loader.execute("CREATE TABLE item (id int PRIMARY KEY, kind int, "
+                       + ", ".join(f"{name} text" for name in names) + ")")
+        for index, name in enumerate(names):
+            loader.execute(f"INSERT INTO item (id, {name}) VALUES (%s, %s)", [index, "x" * 250_000])
+        for connection in [cleanup.enter_context(open_connection(server)) for _ in range(6)]:
+            connection.pgconn.send_query(statement.encode())
+            connection.pgconn.flush()
+            select.select([connection], [], [], 10)
+        assert read_peak_bytes(server) < host_bytes

@@ -45,15 +45,27 @@ def test_index_limit_on_wide_rows_in_48_partitions(start_cluster):
         assert [row[0] for row in cursor] == list(range(200))
 
 
-@pytest.mark.xfail(reason="RES81: the limit of 18 MiB applies to all partitions together",
-                   raises=AssertionError, strict=True)
+def load_wide_items(connection):
+    connection.execute("CREATE TABLE item (id int PRIMARY KEY, data text)")
+    for start in range(0, 300, 20):
+        copy_rows(connection, ((key, "d" * 100_000) for key in range(start, start + 20)))
+
+
 def test_results_below_the_limit_in_each_partition(start_cluster):
     with open_gateway(start_cluster()) as server, open_connection(server) as connection:
-        connection.execute("CREATE TABLE item (id int PRIMARY KEY, data text)")
-        for start in range(0, 300, 20):
-            copy_rows(connection, ((key, "d" * 100_000) for key in range(start, start + 20)))
+        load_wide_items(connection)
         keys = ",".join(map(str, range(300)))
         assert catch_error(connection.execute, f"SELECT * FROM item WHERE id IN ({keys})") is None
+
+
+@pytest.mark.xfail(reason="RES81: a write or a range returns 18 MiB in all partitions together",
+                   raises=AssertionError, strict=True)
+def test_write_results_below_the_limit_in_each_partition(start_cluster):
+    with open_gateway(start_cluster()) as server, open_connection(server) as connection:
+        load_wide_items(connection)
+        keys = ",".join(map(str, range(300)))
+        assert catch_error(connection.execute,
+                           f"DELETE FROM item WHERE id IN ({keys}) RETURNING data") is None
 
 
 def insert_during_statement(server, statement):

@@ -252,6 +252,40 @@ def test_change_of_an_index_does_not_restart_a_backup(start_cluster, tmp_path):
     assert "restarting" not in (cluster.directory / "command.log").read_text()
 
 
+def back_up_beside_statements(cluster, server, path, *statements):
+    """Return the messages of a backup during whose first table `statements` run."""
+    server.run_psql("CREATE TABLE item (id int PRIMARY KEY, data text)", "COPY item FROM STDIN",
+                    input="".join(f"{key}\t{'x' * 500}\n" for key in range(6000)))
+    log_path = cluster.directory / "command.log"
+    backup = start_program(cluster.make_command("backup", path, "--max-rate", 1), log_path)
+    cluster.cleanup.callback(kill_program, backup)
+    wait_until(lambda: any(file.stat().st_size > 0 for file in path.parent.iterdir()), "the header")
+    backup.send_signal(signal.SIGSTOP)
+    server.run_psql(*statements)
+    backup.send_signal(signal.SIGCONT)
+    assert backup.wait() == 0
+    return log_path.read_text()
+
+
+def test_truncation_and_drop_of_small_tables_do_not_restart_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    path = tmp_path / "output" / "backup"
+    path.parent.mkdir()
+    with open_gateway(cluster, thread_count=1) as server:
+        server.run_psql("CREATE TABLE scratch (id serial PRIMARY KEY)",
+                        "INSERT INTO scratch DEFAULT VALUES",
+                        "CREATE TABLE tariff (id int PRIMARY KEY, name text)",
+                        "COPY tariff FROM STDIN",
+                        input="".join(f"{key}\t{'y' * 500}\n" for key in range(2000)))
+        assert "restarting" not in back_up_beside_statements(
+            cluster, server, path, "UPDATE tariff SET name = 'new' WHERE id < 100",
+            "BEGIN; TRUNCATE tariff; INSERT INTO tariff VALUES (1); COMMIT", "DROP TABLE scratch")
+        server.run_psql("DROP TABLE item", "DROP TABLE tariff")
+        cluster.run_command("restore", path)
+        assert server.run_psql("SELECT count(*), min(name) FROM tariff", "SELECT * FROM scratch"
+                               ) == f"2000|{'y' * 500}\n1"
+
+
 def test_restore_fails_if_a_table_is_dropped_after_its_comparison(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "400ms"})
     cluster.run_command("table", "create", "t", "--column", "id:int64", "--primary-key", "id")

@@ -397,7 +397,8 @@ bool PartitionState::set_epoch(Epoch& field, Epoch epoch) {
 
 bool PartitionState::apply_effects(const Effects& effects, Epoch commit_epoch) {
   return (effects.write_set.empty() || apply_write_set(effects.write_set, commit_epoch)) &&
-         (effects.catalog_change.empty() || apply_catalog_change(effects.catalog_change));
+         (effects.catalog_change.empty() ||
+          apply_catalog_change(effects.catalog_change, commit_epoch));
 }
 
 bool PartitionState::apply_write_set(ByteView write_set, Epoch commit_epoch) {
@@ -417,10 +418,13 @@ bool PartitionState::apply_write_set(ByteView write_set, Epoch commit_epoch) {
   return is_well_formed;
 }
 
-bool PartitionState::apply_catalog_change(ByteView encoded_change) {
+bool PartitionState::apply_catalog_change(ByteView encoded_change, Epoch commit_epoch) {
   Result<Catalog> catalog = get_catalog().replay_logged_change(encoded_change);
   if (!catalog.is_ok()) {
     return false;
+  }
+  if (write_observer_ != nullptr) {
+    write_observer_->observe_catalog_change(*catalog, commit_epoch);
   }
   digest_.reset();
   add_undo_action([this, previous = get_catalog()] { store_.set_catalog(previous); });

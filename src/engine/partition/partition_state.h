@@ -14,11 +14,12 @@
 
 namespace tessdb {
 
-// Sees each write set before it is applied.
+// Sees each write set and catalog change before it is applied.
 class WriteObserver {
  public:
   virtual ~WriteObserver() = default;
   virtual void observe_write(ByteView write_set, Epoch commit_epoch) = 0;
+  virtual void observe_catalog_change(const Catalog& next, Epoch commit_epoch) = 0;
 };
 
 // Everything that the replicas of a partition agree on. Only log records and snapshot pieces change
@@ -145,7 +146,7 @@ class PartitionState final : public ReplicatedState {
   bool set_epoch(Epoch& field, Epoch epoch);
   bool apply_effects(const Effects& effects, Epoch commit_epoch);
   bool apply_write_set(ByteView write_set, Epoch commit_epoch);
-  bool apply_catalog_change(ByteView encoded_change);
+  bool apply_catalog_change(ByteView encoded_change, Epoch commit_epoch);
 
   // Keeps `undo` if the current record is revocable.
   template <typename Action>

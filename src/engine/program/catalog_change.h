@@ -15,6 +15,8 @@ struct CreateTable {
   static constexpr bool kIsExtensible = true;
   TableSchema schema;
   std::uint64_t sequence_hash_seed = 0;  // As in TableIds.
+  // If set and the catalog has another version, the coordinator fails the change with kConflict.
+  std::optional<SchemaVersion> expected_version{};
 };
 
 struct DropTable {

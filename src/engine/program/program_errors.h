@@ -31,6 +31,13 @@ namespace tessdb {
                     kMaxResultsSize);
 }
 
+inline constexpr std::string_view kRemoteResultsErrorPrefix = "the results of the other partitions";
+
+[[gnu::cold]] inline Status make_remote_results_error(std::size_t max_size) {
+  return make_error(ErrorCode::kLimitExceeded, "{} exceed {} bytes", kRemoteResultsErrorPrefix,
+                    max_size);
+}
+
 [[gnu::cold]] inline Status make_type_error(std::string_view subject, ValueView value,
                                             ValueType expected_type) {
   return make_error(ErrorCode::kTypeMismatch, "{} has type {}; expected {}", subject,

@@ -19,7 +19,7 @@ struct IndexChange {
   IndexKey entry;
   bool is_insert = false;
   ByteView primary_key;
-  std::uint32_t operation_index = 0;  // As RowState::key_operation_index.
+  std::uint32_t operation_index = 0;  // From Overlay::find_key_operation.
   bool allows_duplicate = false;      // See ConditionAction::kDeferUniqueChecks.
 };
 

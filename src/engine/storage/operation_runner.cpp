@@ -496,8 +496,7 @@ class OperationRunner {
         return;
       }
       state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index,
-                               opened_key_hash_,
-                               (operation_.unique_columns & assigned_columns_) != 0);
+                               opened_key_hash_, operation_.unique_columns & assigned_columns_);
       inputs_.new_row = {&table_.layout, values != nullptr ? inputs_.row.body : nullptr, values,
                          row.assigned_columns | assigned_columns_};
     }

@@ -66,6 +66,21 @@ void Overlay::visit_range(const Table& table, const RowSource& source, const Key
   }
 }
 
+std::uint32_t Overlay::find_key_operation(const RowState& row, const UniqueKey& key) const {
+  std::uint32_t operation_index = row.key_operation_index;
+  for (std::uint32_t number = row.last_key_write; number != 0;) {
+    const KeyWrite& write = key_writes_[number - 1];
+    if (std::ranges::any_of(key.columns, [&](std::uint16_t column_index) {
+          return (write.columns & get_column_bit(column_index)) != 0;
+        })) {
+      break;
+    }
+    operation_index = write.previous_operation_index;
+    number = write.previous_key_write;
+  }
+  return operation_index;
+}
+
 void Overlay::update_sorted_index() {
   for (std::size_t index = sorted_index_.size(); index < rows_.size(); ++index) {
     sorted_index_.emplace(std::pair(rows_[index].table->id, rows_[index].key), index);

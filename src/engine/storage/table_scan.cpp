@@ -1,6 +1,7 @@
 #include "engine/storage/table_scan.h"
 
 #include <bitset>
+#include <list>
 #include <map>
 
 #include "engine/program/program_errors.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr std::size_t kMaxPageBytes = 4 * kMiB;
 // A row's long strings cost only if they are returned or are operands.
 constexpr std::size_t kBytesPerExaminedRow = 128;
+constexpr std::size_t kPreservedPageBytes = 64 * kKiB;
 constexpr std::size_t kBeforeImageOverhead = 160;
 
 class TableScanImpl final : public TableScan {
@@ -42,8 +44,32 @@ class TableScanImpl final : public TableScan {
     });
   }
 
+  std::uint64_t preserve_dropped_table(const Catalog& next, std::uint64_t max_bytes) override {
+    const TableStore* table = error_.is_ok() ? store_.find_table(operation_.table->id) : nullptr;
+    if (table == nullptr || table->get_logical_bytes() + image_bytes_ > max_bytes ||
+        !preserved_pages_.empty() || std::ranges::any_of(next.get_tables(), [&](const auto& entry) {
+          return entry.second->id == table->get_id();
+        })) {
+      return 0;
+    }
+    const std::uint64_t table_bytes = table->get_logical_bytes() + image_bytes_;
+    for (bool has_more_rows = true; has_more_rows && error_.is_ok();) {
+      Buffer page;
+      const Result<bool> result = read_stored_page(page, kPreservedPageBytes);
+      has_more_rows = result.is_ok() && *result;
+      preserved_bytes_ += preserved_pages_.emplace_back(page.get_view()).size();
+      if (preserved_bytes_ > 2 * max_bytes + kPreservedPageBytes) {  // Of computed values.
+        error_ = make_dropped_table_error();
+      }
+    }
+    if (!error_.is_ok()) {
+      set_error(error_);
+    }
+    return table_bytes;
+  }
+
   [[nodiscard]] std::size_t get_image_bytes() const override {
-    return error_.is_ok() ? image_bytes_ : 0;
+    return error_.is_ok() ? image_bytes_ + preserved_bytes_ : 0;
   }
 
   [[nodiscard]] std::size_t get_program_bytes() const override { return program_bytes_; }
@@ -55,14 +81,31 @@ class TableScanImpl final : public TableScan {
     program_.reset();
     std::string().swap(parameters_);
     before_images_.clear();
+    preserved_pages_.clear();
   }
 
   Result<bool> read_page(Buffer& output, std::size_t target_bytes) override {
     TESSDB_RETURN_IF_ERROR(error_);
+    if (preserved_pages_.empty()) {
+      return read_stored_page(output, target_bytes);
+    }
+    output.append(preserved_pages_.front());
+    preserved_bytes_ -= preserved_pages_.front().size();
+    preserved_pages_.pop_front();
+    return !preserved_pages_.empty();
+  }
+
+ private:
+  [[nodiscard]] Status make_dropped_table_error() const {
+    return make_error(ErrorCode::kSchemaChanged,
+                      "table '{}' was dropped or truncated during the scan",
+                      operation_.table->schema.name);
+  }
+
+  Result<bool> read_stored_page(Buffer& output, std::size_t target_bytes) {
     const TableStore* table = store_.find_table(operation_.table->id);
     if (table == nullptr) {
-      return make_error(ErrorCode::kSchemaChanged, "table '{}' was dropped during the scan",
-                        operation_.table->schema.name);
+      return make_dropped_table_error();
     }
     page_ = {0, static_cast<std::uint32_t>(operation_.returned_values.size())};
     values_.clear();
@@ -78,7 +121,6 @@ class TableScanImpl final : public TableScan {
     return !cursor_.is_finished || !before_images_.empty();
   }
 
- private:
   struct BeforeImage {
     RowVersion version = 0;
     std::string body;  // Empty if the row was absent.
@@ -230,6 +272,8 @@ class TableScanImpl final : public TableScan {
   TableCursor cursor_;
   std::map<ImageKey, BeforeImage> before_images_;
   std::size_t image_bytes_ = 0;
+  std::list<std::string> preserved_pages_;  // The remainder of a dropped table.
+  std::size_t preserved_bytes_ = 0;
   Status error_;
 
   // The page under construction.

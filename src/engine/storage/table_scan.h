@@ -20,6 +20,10 @@ class TableScan {
   // Call it before applying a write set whose epoch is above that of the snapshot. Keeps the
   // before-images of the rows that are not scanned yet.
   virtual void preserve_rows(ByteView write_set) = 0;
+  // Call it before installing `next` in an epoch above that of the snapshot. If that drops or
+  // truncates the table, and its logical size is at most `max_bytes`, it keeps the remaining pages
+  // and returns that size. Otherwise it returns 0.
+  virtual std::uint64_t preserve_dropped_table(const Catalog& next, std::uint64_t max_bytes) = 0;
   [[nodiscard]] virtual std::size_t get_image_bytes() const = 0;
   // Returns the memory of the compiled program and its parameters.
   [[nodiscard]] virtual std::size_t get_program_bytes() const = 0;
@@ -28,7 +32,7 @@ class TableScan {
 
   // Examines about `target_bytes` of rows and appends the matching ones to `output`, as a ResultSet
   // of one operation. Returns true if rows remain. Fails with kOutOfMemory, with kSchemaChanged if
-  // the table was dropped, or with the error of an expression.
+  // the table was dropped and not preserved, or with the error of an expression.
   // Precondition: all writes up to the snapshot's epoch are applied.
   virtual Result<bool> read_page(Buffer& output, std::size_t target_bytes) = 0;
 };

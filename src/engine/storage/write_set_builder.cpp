@@ -162,7 +162,7 @@ void add_index_changes(const CompiledProgram& program, const RowState& row, Exec
           {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
            is_insert,
            arena.copy_bytes(row.key),
-           row.key_operation_index,
+           state.overlay.find_key_operation(row, unique_key),
            program.requires_dry_run &&
                (program.operations[row.key_operation_index].defers_unique_checks ||
                 !program.checked_unique_keys.contains(unique_key.index->id))});

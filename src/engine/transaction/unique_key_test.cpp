@@ -80,6 +80,24 @@ TEST_F(UniqueKeyTest, DuplicateIsNotReportedForAnUpsertThatKeepsTheKey) {
   EXPECT_EQ(get_answer(request).failed_operation_index, 1);
 }
 
+TEST_F(UniqueKeyTest, DuplicateIsNotReportedForAnAssignmentOfAnotherKey) {
+  ASSERT_EQ(find_code(send_schema_change(
+                CreateTable{{.name = "card",
+                             .columns = {{"id"}, {"code"}, {"pin"}},
+                             .primary_key = {"id"},
+                             .unique_keys = {{"code", {"code"}}, {"pin", {"pin"}}}}})),
+            ErrorCode::kOk);
+  Program program;
+  program.insert("card", {1}).set("code", 1);
+  program.insert("card", {2}).set("code", 2);
+  program.update("card", {2}).set("code", 1);
+  program.update("card", {2}).set("pin", 2);
+  program.update("card", {1}).set("pin", 1);
+  const RequestId request = send_program(program);
+  EXPECT_EQ(find_code(request), ErrorCode::kDuplicateKey);
+  EXPECT_EQ(get_answer(request).failed_operation_index, 2);
+}
+
 TEST_F(UniqueKeyTest, SwapsValuesBetweenPartitions) {
   const std::string first = allocate_phone({2});
   const std::string second = allocate_phone({0});

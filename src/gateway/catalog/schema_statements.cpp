@@ -94,7 +94,7 @@ Definition translate_creation(const ParseNode& statement, const SchemaCache& sch
     }
   }
   return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
-          CreateTable{std::move(table)}};
+          CreateTable{.schema = std::move(table), .expected_version = schema.get_version()}};
 }
 
 AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& table,

@@ -7,7 +7,9 @@ namespace tessdb::gateway {
 namespace {
 
 struct ChangeSubmitter {
-  void operator()(const CreateTable& change) { client.create_table_async(change.schema, callback); }
+  void operator()(const CreateTable& change) {
+    client.create_table_at_version_async(change.schema, change.expected_version, callback);
+  }
   void operator()(const DropTable& change) { client.drop_table_async(change.table, callback); }
   void operator()(const AddColumn& change) {
     client.add_column_async(change.table, change.column, callback);

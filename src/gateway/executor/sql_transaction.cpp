@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include "engine/program/program_errors.h"
 #include "gateway/executor/unordered_reads.h"
 #include "gateway/runtime/reply_reservation.h"
 #include "tessdb/limits.h"
@@ -17,6 +18,7 @@ constexpr std::size_t kMaxRepeatedObservationCount = 16;
 // other until they time out, so they wait in a few queues, which are locks with the lowest keys.
 constexpr std::ptrdiff_t kMaxUnqueuedValidationCount = 64;
 constexpr std::uint64_t kWideRequestQueueCount = 4;
+constexpr std::size_t kMaxLargeReplyBytes = kMaxRemoteResultsSize + kMaxResultsSize;
 
 [[noreturn]] void throw_repeated_access() {
   throw_unsupported("access to rows that a WITH query of the same statement may have written");
@@ -30,6 +32,12 @@ bool exceeds_row_limit(const TransactionResult& result) {
          std::ranges::any_of(kQuantities, [&](const char* quantity) {
            return absl::StrContains(result.get_status().get_message(), quantity);
          });
+}
+
+// Returns true if the request may succeed with TransactionOptions::allows_large_results.
+bool exceeds_remote_results_limit(const TransactionResult& result) {
+  return result.get_code() == ErrorCode::kLimitExceeded &&
+         result.get_status().get_message().starts_with(kRemoteResultsErrorPrefix);
 }
 
 // Returns true if a new step has failed in a way that can depend on stored rows.
@@ -388,8 +396,9 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   if (request.is_wide) {
     admission.acquire_locks({cluster_.wide_request_count++ % kWideRequestQueueCount});
   }
-  const ReplyReservation reservation(request.max_reply_bytes,
-                                     !is_commit || !request.returns_new_values, task_);
+  std::optional<ReplyReservation> reservation(std::in_place, request.max_reply_bytes,
+                                              !is_commit || !request.returns_new_values, task_);
+  options.allows_large_results = false;
   options.waits_for_durability = is_commit && waits_for_durability_;
   options.id = is_commit ? id_ : std::nullopt;
   options.is_dry_run = has_write && !is_commit;
@@ -421,6 +430,12 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
       task_.set_memory_checks(false);
     }
     read_epoch_ = std::max(read_epoch_, result.get_epoch());
+    if (!options.allows_large_results && exceeds_remote_results_limit(result) &&
+        can_reserve_reply(kMaxLargeReplyBytes)) {
+      reservation.emplace(kMaxLargeReplyBytes, true, task_);
+      options.allows_large_results = true;
+      continue;
+    }
     if (result.get_code() != ErrorCode::kSchemaChanged) {
       has_used_id_ |= options.id.has_value();
       if (result.is_ok() || result.get_failed_operation()) {

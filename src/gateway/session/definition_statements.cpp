@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "common/backoff.h"
 #include "gateway/catalog/schema_statements.h"
 #include "gateway/executor/schema_change.h"
 #include "gateway/session/sql_session.h"
@@ -10,11 +11,10 @@ namespace tessdb::gateway {
 namespace {
 
 constexpr std::uint32_t kMaxNameRetryMilliseconds = 250;
+constexpr Duration kFirstDefinitionRetryDelay = 1ms;
+constexpr Duration kMaxDefinitionRetryDelay = 100ms;
 
 bool adds_index_names(const CatalogChange& change) {
-  if (const auto* creation = std::get_if<CreateTable>(&change)) {
-    return !list_key_names(creation->schema).empty();
-  }
   const auto* addition = std::get_if<AddUniqueKey>(&change);
   return addition != nullptr ? !addition->key.is_primary
                              : std::holds_alternative<CreateIndex>(change);
@@ -24,16 +24,6 @@ bool adds_index_names(const CatalogChange& change) {
 // table has got one of its names meanwhile.
 std::optional<CatalogChange> find_name_collision(const CatalogChange& change,
                                                  const SchemaCache& schema) {
-  if (const auto* creation = std::get_if<CreateTable>(&change)) {
-    const std::string& table = creation->schema.name;
-    for (const std::string& name : list_key_names(creation->schema)) {
-      if (is_name_used_elsewhere(schema, table, name)) {
-        // Another session may have committed rows already.
-        return ReplaceTables{{{.table = table, .requires_empty_table = true}}};
-      }
-    }
-    return std::nullopt;
-  }
   const auto* addition = std::get_if<AddUniqueKey>(&change);
   const DropIndex drop = addition != nullptr ? DropIndex{addition->table, addition->key.name}
                                              : DropIndex{std::get<CreateIndex>(change).table,
@@ -68,6 +58,16 @@ bool SqlSession::undo_name_collision(const CatalogChange& change) {
 }
 
 std::string SqlSession::execute_definition(const Invocation& invocation) {
+  for (std::uint32_t attempt = 0;; ++attempt) {
+    if (std::optional<std::string> command_tag = try_definition(invocation)) {
+      return *std::move(command_tag);
+    }
+    task_.sleep_for(compute_backoff(attempt, kFirstDefinitionRetryDelay, kMaxDefinitionRetryDelay,
+                                    std::random_device()()));
+  }
+}
+
+std::optional<std::string> SqlSession::try_definition(const Invocation& invocation) {
   require_write_access(Role::kAdmin);
   cluster_.refresh_schema(task_);
   const Definition definition =
@@ -84,6 +84,11 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
     last_commit_epoch_ = change_schema(*definition.change, cluster_, task_,
                                        settings_.is_enabled(Setting::kWaitForDurability));
   } catch (const SqlError& error) {
+    // The names of the table were checked against an earlier version of the schema.
+    if (error.code == sqlstate::kSerializationFailure &&
+        std::holds_alternative<CreateTable>(*definition.change)) {
+      return std::nullopt;
+    }
     // The errors about the existence of an object are in class 42.
     if (!definition.is_optional || !error.code.starts_with("42")) {
       throw;
@@ -95,7 +100,7 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
       return definition.command_tag;
     }
     task_.sleep_for(std::random_device()() % kMaxNameRetryMilliseconds * 1ms);
-    return execute_definition(invocation);
+    return std::nullopt;
   }
   cluster_.refresh_schema(task_);
   if (!is_change_redundant(*definition.change, *failure, cluster_.schema)) {

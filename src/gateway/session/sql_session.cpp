@@ -405,7 +405,10 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     }
     if (attempt == last_exclusive_attempt) {
       transaction.admit_writers();
-    } else if (is_starved && !last_exclusive_attempt) {
+    } else if (is_starved &&
+               // Without another turn, it would lose to each later statement that has one.
+               (!last_exclusive_attempt ||
+                (attempt > *last_exclusive_attempt && cluster_.row_locks.has_write_exclusions()))) {
       transaction.exclude_writers(plan->list_range_tables());
       last_exclusive_attempt = attempt + kExclusiveAttemptCount;
     }

@@ -137,8 +137,10 @@ class SqlSession final : public SessionContext {
 
   // definition_statements.cpp
   std::string execute_definition(const Invocation& invocation);
-  // `change` has added an index or a table. Returns true if it was dropped again, because a name
-  // is taken.
+  // Returns the command tag, or std::nullopt if a concurrent schema change requires another
+  // attempt.
+  std::optional<std::string> try_definition(const Invocation& invocation);
+  // `change` has added an index. Returns true if it was dropped again, because its name is taken.
   bool undo_name_collision(const CatalogChange& change);
   // Ends a definition that the cached schema satisfies already.
   std::string skip_definition(const Invocation& invocation, const std::string& command_tag);

@@ -169,8 +169,8 @@ struct Evaluator {
   std::optional<Cells> new_row{};
   int write_count = 0;
   std::map<std::pair<std::string, Cells>, int> write_numbers{};  // Of each row's last write.
-  // The last operation that could assign a unique key of each row.
-  std::map<std::pair<std::string, Cells>, std::uint32_t> key_operations{};
+  // By table, row and unique key: the last operation that assigned the key.
+  std::map<std::tuple<std::string, Cells, std::string>, std::uint32_t> key_operations{};
 };
 
 // Executes one operation, and throws ProgramAbort if it fails.
@@ -300,8 +300,11 @@ class OperationModel {
       const Cells row = exists ? build_changed_row(key, entry->second) : build_inserted_row(key);
       evaluator_.new_row = table_->rows[key] = row;
       evaluator_.write_numbers[{operation_.table, key}] = ++evaluator_.write_count;
-      if (!exists || assigns_unique_column()) {
-        evaluator_.key_operations[{operation_.table, key}] = evaluator_.results.size();
+      for (const UniqueKeySchema& unique_key : table_->schema.unique_keys) {
+        if (!exists || assigns_key_column(unique_key)) {
+          evaluator_.key_operations[{operation_.table, key, unique_key.name}] =
+              evaluator_.results.size();
+        }
       }
     }
     Cells& result =
@@ -311,14 +314,12 @@ class OperationModel {
   }
 
   // Applies to a row that exists.
-  [[nodiscard]] bool assigns_unique_column() const {
+  [[nodiscard]] bool assigns_key_column(const UniqueKeySchema& key) const {
     const std::vector<Assignment>& assignments = operation_.conflict_assignments.empty()
                                                      ? operation_.assignments
                                                      : operation_.conflict_assignments;
-    return std::ranges::any_of(table_->schema.unique_keys, [&](const UniqueKeySchema& key) {
-      return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
-        return std::ranges::count(key.columns, assignment.column) > 0;
-      });
+    return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+      return std::ranges::count(key.columns, assignment.column) > 0;
     });
   }
 
@@ -383,7 +384,7 @@ void add_violating_operations(const ModelTable& table, const UniqueKeySchema& ke
     if (!has_null(entry)) {
       writers[entry].insert(is_unchanged ? -1
                                          : std::int64_t{evaluator.key_operations.at(
-                                               {table.schema.name, primary_key})});
+                                               {table.schema.name, primary_key, key.name})});
     }
   }
   for (const auto& [entry, indexes] : writers) {

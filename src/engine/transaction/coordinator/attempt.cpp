@@ -14,6 +14,7 @@ void Attempt::clear() {
   }
   pending_vote_count_ = 0;
   has_locking_steps_ = false;
+  max_results_size_.reset();
   if (totals_.failure.is_set()) {
     totals_.failure.status = {};
   }
@@ -131,10 +132,11 @@ bool Attempt::record_vote(const Vote& vote) {
   if (!vote.index_changes.empty()) [[unlikely]] {
     add_index_changes(vote.index_changes);
   }
-  if (totals_.results.size() + vote.results.size() <= kMaxResultsSize) {
+  if (totals_.results.size() + vote.results.size() <= max_results_size_.value_or(kMaxResultsSize)) {
     totals_.results.append(vote.results);
   } else {
-    totals_.failure = {make_total_size_error()};
+    totals_.failure = {max_results_size_ ? make_remote_results_error(*max_results_size_)
+                                         : make_total_size_error()};
   }
   return true;
 }

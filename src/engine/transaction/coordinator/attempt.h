@@ -33,6 +33,8 @@ class Attempt {
   explicit Attempt(WorkerEnvironment& environment) : environment_(environment) {}
 
   void set_id(const AttemptId& id) { id_ = id; }
+  // Until clear, it replaces kMaxResultsSize as the limit of the results of all votes.
+  void set_max_results_size(std::size_t size) { max_results_size_ = size; }
   // Returns to the initial state, but keeps small buffers for the next attempt.
   void clear();
 
@@ -94,6 +96,7 @@ class Attempt {
   std::uint32_t pending_vote_count_ = 0;
   bool has_locking_steps_ = false;
   Totals totals_;
+  std::optional<std::uint32_t> max_results_size_;
 };
 
 }  // namespace tessdb

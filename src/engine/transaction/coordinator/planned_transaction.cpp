@@ -1,7 +1,9 @@
 #include "engine/transaction/coordinator/planned_transaction.h"
 
+#include "engine/storage/row_memory.h"
 #include "engine/transaction/coordinator/broadcast_results.h"
 #include "engine/transaction/participant/participant.h"
+#include "engine/transaction/worker_memory.h"
 
 namespace tessdb {
 namespace {
@@ -44,11 +46,28 @@ bool PlannedTransaction::begin_attempt() {
   if (exceeds_class(RequestClass::kSmall) || is_costly_retry) [[unlikely]] {
     plan_.split_request();
   }
+  if (get_request_class() == RequestClass::kLarge && !get_fields().identity &&
+      !plan_.is_broadcast()) [[unlikely]] {
+    get_attempt().set_max_results_size(compute_max_results_size());
+  }
   sent_participant_count_ = 0;
   has_merged_results_ = false;
   index_prediction_ = {};
   return std::ranges::all_of(plan_.get_participants(),
                              [&](PartitionId partition) { return admit_step(partition); });
+}
+
+// A node with a small share reserves only a part of kLargeRequestBytes, so results beyond
+// kMaxResultsSize also need memory that rows could still take.
+std::size_t PlannedTransaction::compute_max_results_size() const {
+  constexpr std::size_t kCopyCount = 4;  // Votes, their totals, the reply queue, the send buffer.
+  static_assert(kCopyCount * kMaxRemoteResultsSize <= kLargeRequestBytes);
+  if ((get_fields().flags & kLimitResultsFlag) != 0) {
+    return kMaxResultsSize;
+  }
+  const std::size_t free_bytes =
+      std::max<std::int64_t>(primary_.state.get_store().get_memory().get_remaining_growth(), 0);
+  return std::min(kMaxResultsSize + free_bytes / kCopyCount, kMaxRemoteResultsSize);
 }
 
 bool PlannedTransaction::run_stage() {

@@ -23,6 +23,7 @@ class PlannedTransaction final : public RunningTransaction {
   }
   // Returns how many participants get their operations at a time. A split request may reach more.
   [[nodiscard]] std::size_t get_round_size() const;
+  [[nodiscard]] std::size_t compute_max_results_size() const;
   // Returns false if all operations were sent before.
   bool send_next_operations();
   [[nodiscard]] WorkAmount compute_participant_budget() const;

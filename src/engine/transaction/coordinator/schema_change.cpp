@@ -73,6 +73,12 @@ bool SchemaChange::validate_change() {
   const Epoch epoch = primary_.state.get_epoch();
   const Result<Catalog> next = catalog.apply_change(*change, epoch.generation);
   validation_status_ = next.get_status();
+  if (const auto* creation = std::get_if<CreateTable>(&*change);
+      next.is_ok() && creation != nullptr &&
+      creation->expected_version.value_or(catalog.get_version()) != catalog.get_version()) {
+    validation_status_ = make_error(ErrorCode::kConflict, "the schema version is {}; expected {}",
+                                    catalog.get_version(), creation->expected_version.value());
+  }
   required_durable_epoch_ = next.is_ok() && catalog.must_be_durable_before(*next) ? epoch : Epoch();
   logged_change_ = encode_logged_change(payload, epoch.generation);
   return true;

@@ -188,5 +188,16 @@ TEST_F(SchemaChangeTest, CopyOfAPartitionIsNotAWrite) {
   EXPECT_EQ(check_unchanged_since({0}), ErrorCode::kConflict);
 }
 
+TEST_F(SchemaChangeTest, CreationFailsUnlessTheCatalogHasItsExpectedVersion) {
+  const SchemaVersion version = get_state({0}).get_catalog().get_version();
+  const auto create_table = [&](const std::string& name) {
+    return find_code(send_schema_change(
+        CreateTable{.schema = {name, {{"id"}}, {"id"}}, .expected_version = version}));
+  };
+  EXPECT_EQ(create_table("first"), ErrorCode::kOk);
+  EXPECT_EQ(create_table("second"), ErrorCode::kConflict);
+  EXPECT_FALSE(get_state({0}).get_catalog().find_table("second").is_ok());
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing

@@ -12,6 +12,8 @@ constexpr Duration kScanFenceTimeout = 1s;
 
 // The programs of a backup of the largest schema take less, so they leave it the whole limit.
 constexpr std::size_t kUncountedProgramBytes = 8 * kMiB;
+// Bounds the time for which a catalog change reads the dropped tables of one partition.
+constexpr std::uint64_t kMaxPreservedTableBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -193,6 +195,18 @@ void ScanService::observe_write(ByteView write_set, Epoch commit_epoch) {
     if (commit_epoch > scan.epoch) {
       for (const auto& table : scan.tables) {
         table->preserve_rows(write_set);
+      }
+    }
+  }
+  limit_before_images();
+}
+
+void ScanService::observe_catalog_change(const Catalog& next, Epoch commit_epoch) {
+  std::uint64_t remaining_bytes = kMaxPreservedTableBytes;
+  for (auto& [scan_id, scan] : scans_) {
+    if (commit_epoch > scan.epoch) {
+      for (const auto& table : scan.tables) {
+        remaining_bytes -= table->preserve_dropped_table(next, remaining_bytes);
       }
     }
   }

@@ -38,6 +38,7 @@ class ScanService final : public WriteObserver {
   TimePoint poll();
 
   void observe_write(ByteView write_set, Epoch commit_epoch) override;
+  void observe_catalog_change(const Catalog& next, Epoch commit_epoch) override;
 
  private:
   struct Scan {
