@@ -6,7 +6,7 @@
   Commits waited for the nodes to get a core, not for retries as in DOC6. With a timeout of 2 s instead of 3 s, 3 of 3 runs failed,
   so the margin was below 1.5.
 - **Fix:** the cluster keeps its two cores, and the clients use the other ones. The timeout, the clients and the duration are
-  unchanged. The nodes now finish about twice as many transactions, and 6 of 6 runs passed with a timeout of 2 s.
+  unchanged. The nodes now finish about twice as many transactions, and 4 of 4 runs passed with a timeout of 2 s.
   Release 0.3.0 still fails 3 of 3 runs.
 - **Still open:** on a machine with only two cores, the test is as before, and can fail.
 - **Failed attempt:** none in the product. The nodes' profile is flat: no function of tessdb takes more than 2.2%.
