@@ -21,7 +21,13 @@
   into a healthy cluster that way, after a `cluster stop`. They now assume that every length occurs. A primary key is first read in
   its trimmed form, so that the rows of the other groups stay usable. A miss, an insert or another equality on a short value of such a
   column fails with 57P03 if one of its forms belongs to the offline group.
-- **Not covered:** until then, an equality on a whole primary key finds only one row if several forms of that key are stored. The library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
+- **Third regression:** the first statement after the outage still assumed all lengths, and failed with 54000 for a key of three `char(40)`
+  (found by a tester, a model). Such statements now wait for the new scan, but at most 1 s for it to open. Over 1,024 assumed forms fail with 57P03.
+  Test: `test_insert_of_a_wide_char_key_during_and_after_an_offline_period`, which fails without that fix.
+- **Remaining refusal:** during the outage, 0 of the tester's 60 inserts of a short `char(15)` unique value succeed on such a thread, where 20 did with the
+  three forms. Without the scan, nothing excludes a duplicate in the offline group, also in a table of 0.3.0, which may have rows of 0.1.0.
+  `test_new_gateway_inserts_into_an_old_char_table_while_a_group_is_offline` is expected to fail.
+- **Not covered:** until the scan succeeds, an equality on a whole primary key finds only one row if several forms of that key are stored. The library compares stored text, as [documented](../../docs/data_model.md). A unique key that is added later does not
   take two stored paddings of one value for duplicates, because its entries keep the stored text that lookups of the library name.
   `test_unique_key_is_refused_for_two_paddings_of_one_value` is expected to fail.
 - **Cost:** in a table of an earlier release, a program with a `char(n)` key shorter than `n` is dependent, and a miss or an insert

@@ -163,6 +163,15 @@ def test_partly_padded_values_match_postgres(shared_cluster, gateway, compare, t
             compare(generate_char_statement(generator), "SELECT * FROM item")
 
 
+def take_group_offline(cluster):
+    first_id, last_id = cluster.groups[1]
+    cluster.kill_nodes(first_id)
+    time.sleep(3)  # Lets the witnesses take over its log.
+    cluster.kill_nodes(last_id)
+    cluster.wait_for_status(lambda status: status["serving"] and status["offline_groups"] == [1],
+                            "group 1 to be offline")
+
+
 def test_new_gateway_serves_old_char_table_while_a_group_is_offline(cluster, tmp_path):
     def find_rows(connection, key):
         return execute_statement(connection, "SELECT id FROM item WHERE id = $1", [key])["rows"]
@@ -172,15 +181,10 @@ def test_new_gateway_serves_old_char_table_while_a_group_is_offline(cluster, tmp
         restore_padded_rows(cluster, server, tmp_path, [
             "CREATE TABLE item (id char(4) PRIMARY KEY)",
             "INSERT INTO item VALUES ('ab '), " + ", ".join(f"('{key}')" for key in keys)])
-    first_id, last_id = cluster.groups[1]
-    cluster.kill_nodes(first_id)
-    time.sleep(3)  # Lets the witnesses take over its log.
-    cluster.kill_nodes(last_id)
-    cluster.wait_for_status(lambda status: status["serving"] and status["offline_groups"] == [1],
-                            "group 1 to be offline")
+    take_group_offline(cluster)
     with open_gateway(cluster, 1) as server, open_connection(server) as connection:
         wait_until(lambda: any(find_rows(connection, key) for key in keys), "a live group's row")
-        cluster.start_nodes(first_id, last_id)
+        cluster.start_nodes(*cluster.groups[1])
         wait_until(lambda: find_rows(connection, "ab"), "the partly padded row")
 
 
@@ -215,3 +219,19 @@ def test_padded_key_is_found_by_the_first_statement_after_an_outage(start_cluste
             wait_until(lambda: execute_statement(connection, "SELECT 1 FROM other")["sqlstate"]
                        is None, "the gateway's reconnection")
             assert connection.execute(sql).fetchall() == expected, sql
+
+
+def test_insert_of_a_wide_char_key_during_and_after_an_offline_period(cluster, tmp_path):
+    insertion = "INSERT INTO item VALUES ('a', 'b', 'c')"
+    with open_gateway(cluster) as server:
+        restore_padded_rows(cluster, server, tmp_path, [
+            "CREATE TABLE item (a char(40), b char(40), c char(40), PRIMARY KEY (a, b, c))",
+            "INSERT INTO item VALUES ('x ', 'y', 'z')"])
+    take_group_offline(cluster)
+    with open_gateway(cluster, 1) as server, open_connection(server) as connection:
+        assert execute_statement(connection, insertion)["sqlstate"] == b"57P03"
+        cluster.start_nodes(*cluster.groups[1])
+        cluster.wait_until_healthy()
+        wait_until(lambda: execute_statement(connection, insertion)["sqlstate"] != b"57P03",
+                   "the return of the group")
+        assert connection.execute("SELECT count(*) FROM item").fetchone() == (2,)

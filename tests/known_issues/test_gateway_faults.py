@@ -4,7 +4,7 @@ import pytest
 
 from gateway.comparison import execute_statement
 from gateway.sessions import open_connection
-from gateway.test_old_keys import restore_padded_rows
+from gateway.test_old_keys import restore_padded_rows, take_group_offline
 from gateway.test_range_conflicts import FUNCTION_UPDATE, create_items, run_beside_inserts
 from harness.sql_servers import open_gateway
 from transfer.test_backup import back_up_beside_statements
@@ -55,3 +55,16 @@ def test_unique_key_is_refused_for_two_paddings_of_one_value(start_cluster, tmp_
             "INSERT INTO item VALUES (1, 'a '), (2, 'a  ')"])
         result = execute_statement(connection, "ALTER TABLE item ADD UNIQUE (code)")
     assert result["sqlstate"] == b"23505"
+
+
+@pytest.mark.xfail(reason="DOC2: without its scan, a gateway needs every padding of a new value",
+                   raises=AssertionError)
+def test_new_gateway_inserts_into_an_old_char_table_while_a_group_is_offline(cluster, tmp_path):
+    with open_gateway(cluster) as server:
+        restore_padded_rows(cluster, server, tmp_path, [
+            "CREATE TABLE item (id char(30) PRIMARY KEY)", "INSERT INTO item VALUES ('x ')"])
+    take_group_offline(cluster)
+    with open_gateway(cluster, 1) as server, open_connection(server) as connection:
+        assert None in {
+            execute_statement(connection, f"INSERT INTO item VALUES ('{key}')")["sqlstate"]
+            for key in range(40)}

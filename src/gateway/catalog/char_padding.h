@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "common/time.h"
 #include "engine/program/table.h"
 #include "tessdb/async_client.h"
 
@@ -26,6 +27,9 @@ struct CharPadding {
   std::map<std::uint16_t, std::size_t> max_lengths;
   bool is_known = false;  // `lengths` is exact.
   bool is_scanning = false;
+  std::uint64_t finished_scan_count = 0;
+  // Once `is_unavailable`, statements wait for the running scan until then. kNever if it is open.
+  TimePoint wait_deadline;
   // A scan has failed because a group did not serve. Until `is_known`, all lengths are assumed.
   bool is_unavailable = false;
   std::vector<StatusCallback> waiters;  // For the running scan.

@@ -5,6 +5,11 @@
 #include "gateway/executor/table_executor.h"
 
 namespace tessdb::gateway {
+namespace {
+
+constexpr std::size_t kMaxAssumedFormCount = 1024;
+
+}  // namespace
 
 std::vector<Value> TableExecutor::list_padded_forms(const Value& value,
                                                     const CharPadding::LengthSet* lengths) {
@@ -20,13 +25,23 @@ std::vector<Value> TableExecutor::list_padded_forms(const Value& value,
   return forms;
 }
 
+void TableExecutor::check_form_count(std::size_t form_count) const {
+  if (form_count > kMaxAssumedFormCount && plan_.target.table->has_unknown_padding()) {
+    throw SqlError(sqlstate::kCannotConnectNow,
+                   "the scan for trailing spaces in table \"{}\" needs all groups; without it, the "
+                   "statement has {} possible keys",
+                   plan_.target.table->get_name(), form_count);
+  }
+  check_transaction_size(form_count, 0);
+}
+
 ValueRows TableExecutor::list_padded_keys(const std::vector<std::uint16_t>& columns,
                                           std::vector<Value> values) const {
   ValueRows forms = {std::move(values)};
   for (std::size_t position = 0; position < columns.size(); ++position) {
     const std::vector<Value> padded_values = list_padded_forms(
         forms.front()[position], plan_.target.table->find_padded_lengths(columns[position]));
-    check_transaction_size(forms.size() * padded_values.size(), 0);
+    check_form_count(forms.size() * (padded_values.size() + 1));
     for (std::size_t index = forms.size(); index-- > 0;) {
       for (const Value& value : padded_values) {
         forms.push_back(forms[index]);

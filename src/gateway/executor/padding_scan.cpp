@@ -1,9 +1,13 @@
 #include "gateway/executor/padding_scan.h"
 
 #include "gateway/sql_error.h"
+#include "io/poller.h"
 
 namespace tessdb::gateway {
 namespace {
+
+// A scan opens or fails sooner, unless it waits for a replica of an offline group to catch up.
+constexpr Duration kMaxOpeningWait = 1s;
 
 // Returns a value for each element of CharPadding::lengths, which is null without trailing spaces.
 ScanQuery make_padding_query(const SqlTable& table) {
@@ -24,6 +28,7 @@ ScanQuery make_padding_query(const SqlTable& table) {
 void finish_padding_scan(CharPadding& padding, const Status& status) {
   padding.is_known = status.is_ok();
   padding.is_scanning = false;
+  ++padding.finished_scan_count;
   if (padding.is_known) {
     for (auto& [column_index, lengths] : padding.lengths) {
       lengths = padding.scanned_lengths[column_index];  // Plans point to the sets.
@@ -61,8 +66,10 @@ void start_padding_scan(const SqlTable& table, AsyncClient& client) {
   if (std::exchange(padding->is_scanning, true)) {
     return;
   }
+  padding->wait_deadline = read_clock() + kMaxOpeningWait;
   client.open_scan_async({make_padding_query(table)},
                          [padding, &client](const Result<ScanCursor>& cursor) {
+                           padding->wait_deadline = kNever;
                            cursor.is_ok() ? read_padding_pages(padding, client, *cursor)
                                           : finish_padding_scan(*padding, cursor.get_status());
                          });
@@ -75,7 +82,12 @@ bool scan_char_padding(const SqlTablePointer& table, AsyncClient& client, Sessio
   CharPadding& padding = *table->char_padding;
   if (padding.is_unavailable) {
     start_padding_scan(*table, client);
-    return false;
+    // Other statements may start further scans meanwhile.
+    for (const std::uint64_t scan_count = padding.finished_scan_count;
+         padding.finished_scan_count == scan_count && read_clock() < padding.wait_deadline;) {
+      task.sleep_for(1ms);
+    }
+    return padding.is_known;
   }
   for (int scan_count = 1; !padding.is_known && !padding.is_unavailable; ++scan_count) {
     start_padding_scan(*table, client);

@@ -8,8 +8,7 @@ namespace tessdb::gateway {
 // Waits until the CharPadding of `table` is known. The sessions of a thread share one scan, which
 // continues after a cancellation. Throws SqlError.
 // If a scan lacks a group, all lengths are assumed, so that the other groups stay usable. Later
-// calls then repeat the scan without waiting for it, and return false because earlier plans stay
-// valid.
+// calls repeat the scan, wait only briefly for it to open, and return false unless it succeeds.
 bool scan_char_padding(const SqlTablePointer& table, AsyncClient& client, SessionTask& task);
 
 }  // namespace tessdb::gateway

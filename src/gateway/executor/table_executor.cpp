@@ -218,7 +218,7 @@ std::vector<Value> TableExecutor::list_key_values(const KeyColumn& column) {
        column.padded_lengths != nullptr && !finds_stored_keys_ && index-- > 0;) {
     std::ranges::move(list_padded_forms(values[index], column.padded_lengths),
                       std::back_inserter(values));
-    check_transaction_size(values.size(), 0);
+    check_form_count(values.size());
   }
   return values;
 }

@@ -69,6 +69,8 @@ class TableExecutor {
                                            std::vector<Value> values) const;
   // Returns the form in which a row has `key` with trailing spaces, or else `key`.
   PrimaryKey find_stored_key(PrimaryKey key);
+  // Throws 54000 for too many forms of keys, or 57P03 if their lengths are only assumed.
+  void check_form_count(std::size_t form_count) const;
   // Adds the step for the stored form of the primary key in the target's columns.
   void add_step_for_stored_key();
   // Returns the rows that store a unique key value of `row` with trailing spaces.
