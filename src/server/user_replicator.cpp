@@ -53,6 +53,12 @@ bool UserReplicator::is_replicated(const View& view) const {
 
 bool UserReplicator::is_durable(const View& view, TimePoint now) const {
   const bool accepts_one_disk = now >= round_start_time_.value_or(now) + kDiskTimeout;
+  if (is_arbitrator_witness(view)) {
+    const std::optional<bool> is_saved = find_saved_state(view.arbitrator);
+    if (!is_saved || (!*is_saved && !accepts_one_disk)) {
+      return false;
+    }
+  }
   return is_replicated(view) && std::ranges::all_of(view.groups, [&](const GroupView& group) {
            const auto saved_count = std::ranges::count_if(
                group.live, [&](Member member) { return find_saved_state(member) == true; });
@@ -105,7 +111,7 @@ void UserReplicator::handle_sync(Member sender, const UserSync& sync,
     context_.transport.send(get_control_endpoint(sender.node), reply);
   } else if (sync.requester == context_.incarnation) {
     peers_[sender.node] = {sender.incarnation, sync.round, sync.digest, sync.is_saved};
-    awaits_leader_ &= sender.node != view->leader;
+    awaited_processes_.erase(sender.node);
     if (sync.digest != directory_.get_digest()) {
       send_request(sender.node);
     }
@@ -120,18 +126,24 @@ TimePoint UserReplicator::poll(const std::optional<View>& view, TimePoint now) {
   // A process that was absent during a change learns it together with its return.
   if (std::exchange(view_number_, view->number) != view->number) {
     processes_ = view->topology.list_processes();
-    awaits_leader_ = view->leader != context_.self.node;
+    awaited_processes_ = {view->leader};
+    if (is_arbitrator_witness(*view)) {
+      awaited_processes_.insert(view->arbitrator.node);  // The leader may have been absent too.
+    }
+    awaited_processes_.erase(context_.self.node);
     next_retry_time_ = now;
   }
-  const bool needs_retry = awaits_leader_ || round_start_time_;
+  const bool needs_retry = !awaited_processes_.empty() || round_start_time_;
   if (needs_retry && now >= next_retry_time_) {
     next_retry_time_ = now + (round_start_time_ ? kRoundRetryInterval : kRetryInterval);
-    for (const GroupView& group : view->groups) {
-      for (const Member member : group.live) {
-        if ((awaits_leader_ && member.node == view->leader) ||
-            (round_start_time_ && find_saved_state(member) != true)) {
-          send_request(member.node);
-        }
+    std::vector<Member> members = list_live_nodes(*view);
+    if (is_arbitrator_witness(*view)) {
+      members.push_back(view->arbitrator);
+    }
+    for (const Member member : members) {
+      if (awaited_processes_.contains(member.node) ||
+          (round_start_time_ && find_saved_state(member) != true)) {
+        send_request(member.node);
       }
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/user_messages.h"
 #include "protocol/view.h"
@@ -9,8 +10,8 @@
 namespace tessdb {
 
 // Exchanges this process's UserDirectory with those of the others: with the leader after each view
-// change, with one more process each second, and with all live nodes during a round. Not
-// thread-safe.
+// change, with one more process each second, and with all live nodes during a round. While the
+// arbitrator is a witness, it takes part after each view change and in each round. Not thread-safe.
 class UserReplicator {
  public:
   // `file` must outlive the replicator.
@@ -25,7 +26,7 @@ class UserReplicator {
   // Returns true if every live node has had the current directory since start_round.
   [[nodiscard]] bool is_replicated(const View& view) const;
   // Returns true if every live node has also saved it. After a second, one in each group suffices,
-  // so that a bad disk blocks no change.
+  // so that a bad disk blocks no change. An arbitrator that is a witness must have it too.
   [[nodiscard]] bool is_durable(const View& view, TimePoint now) const;
 
   void handle_sync(Member sender, const UserSync& sync, const std::optional<View>& view);
@@ -54,7 +55,7 @@ class UserReplicator {
   std::optional<TimePoint> round_start_time_;
   ViewNumber view_number_;
   std::vector<NodeId> processes_;  // Of that view.
-  bool awaits_leader_ = false;
+  std::set<NodeId> awaited_processes_;
   std::uint64_t rotation_index_;
   TimePoint next_rotation_time_ = TimePoint::min();
   TimePoint next_retry_time_ = TimePoint::min();
