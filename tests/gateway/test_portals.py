@@ -107,3 +107,20 @@ def test_portal_ignores_a_later_commit_of_another_session(connection, connect):
 def test_copy_belongs_to_the_transaction_of_its_batch(compare_replies, separator, last_key):
     compare_replies([*run_statement("COPY t FROM STDIN"), *separator, (b"d", b"5\n"), (b"c", b""),
                      *run_statement(f"INSERT INTO t VALUES ({last_key})"), SYNC], READ_ROWS)
+
+
+def test_row_limit_before_sync_keeps_no_further_rows(connection):
+    """The rows of the table exceed the 64 MiB that the portals of a session can keep."""
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY, profile text)")
+    with connection.cursor().copy("COPY t FROM STDIN") as copy:
+        for key in range(2400):
+            copy.write_row((key, "x" * 30_000))
+    replies = exchange_messages(connection, [make_parse("SELECT * FROM t"), make_bind(),
+                                             *fetch_rows(1, "")])
+    assert b"".join(kind for kind, _ in replies) == b"12DsZ"
+
+
+def test_refused_begin_starts_no_block(connection):
+    replies = exchange_messages(connection, [make_query("BEGIN READ ONLY, DEFERRABLE")])
+    assert [kind for kind, _ in replies] == [b"E", b"Z"] and replies[-1][1] == b"I"
+    assert connection.execute("DELETE FROM account").rowcount == 2

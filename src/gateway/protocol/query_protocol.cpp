@@ -358,6 +358,7 @@ void QueryProtocol::prefetch_unstarted_query(char next_message_type) {
 
 void QueryProtocol::run_portal(Portal& portal, bool ends_batch) {
   portal.has_started = true;
+  portal.is_last_execute = ends_batch && session_.get_state() == SqlSession::State::kIdle;
   running_portal_ = &portal;
   portal.command_tag =
       session_.execute_statement(*portal.statement, portal.parameters, ends_batch, *this);
@@ -379,6 +380,9 @@ void QueryProtocol::send_row(std::span<const ValueView> row) {
   Portal& portal = *running_portal_;
   if (portal.owes_description) {
     send_description(portal);
+  }
+  if (portal.row_quota == 0 && portal.is_last_execute) {
+    return;
   }
   const std::size_t row_offset = output_.size();
   append_data_row(output_, *portal.statement->columns, portal.result_formats, row,

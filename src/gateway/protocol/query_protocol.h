@@ -39,6 +39,7 @@ class QueryProtocol final : private StatementChannel {
     std::optional<std::string> command_tag{};  // Set once the statement has run.
     std::optional<SqlError> prefetch_error{};  // The first Execute reports it.
     bool has_started = false;
+    bool is_last_execute = false;        // The next message is a Sync that closes the portal.
     bool is_executable = true;           // False after an error, or after a statement without rows.
     std::uint64_t savepoint_number = 0;  // Of the last savepoint that was created before the Bind.
     std::size_t byte_count = 0;

@@ -23,12 +23,13 @@ std::string SqlSession::execute_transaction_control(const Invocation& invocation
   }
   node.allow_fields({"kind", "options"});
   if (kind == "BEGIN" || kind == "START") {
-    if (std::exchange(state_, State::kInBlock) != State::kIdle) {
+    if (state_ != State::kIdle) {
       send_notice(
           invocation, true,
           SqlError(sqlstate::kActiveTransaction, "there is already a transaction in progress"));
     }
     set_transaction_modes(node.get_list("options"), false);
+    state_ = State::kInBlock;  // A BEGIN that fails starts no block.
     return kind == "BEGIN" ? "BEGIN" : "START TRANSACTION";
   }
   if (state_ == State::kIdle) {
