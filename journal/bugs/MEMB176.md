@@ -5,7 +5,7 @@
   directories, as `status` advised. The arbitrator failed a check in `log_buffer.cpp`, and the cluster did not serve.
 - **Cause:** until the generation ends, its witness files of the discarded history counted as current.
 - **Fix:** in a view that discards epochs, a declared arbitrator deletes the logs that the view does not list. It is admitted only after it has read its files in such a view.
-- **Twins:** a declared data node deletes its witness logs likewise. It is not promoted meanwhile, counts as no survivor, and `status` says that it cannot take over.
+- **Twins:** a declared data node deletes its witness logs likewise. It is not promoted meanwhile, a recovery from a remaining peer does not wait for it, and `status` says that it cannot take over.
 - **Failed attempt:** excluding every node that is not live. The remaining rack can itself be the absent one, and it then lost every commit in
   `RackTakesOverFromTheLogThatTheArbitratorClosedAtItsExit`. The view now lists the excluded processes, and the recovery uses that list too.
 - **Cost:** if the remaining node never returns, its group needs a backup, because no disk has the kept history.

@@ -84,3 +84,14 @@ def test_status_names_the_group_whose_node_replaces_the_arbitrator(cluster):
     cluster.start_nodes(3)
     cluster.wait_for_status(lambda status: status["serving"] and not status["offline_groups"],
                             "the return of both groups")
+
+
+def test_status_prints_no_command_that_names_every_running_node(start_cluster):
+    cluster = start_cluster(node_count=2)
+    cluster.wait_until_healthy()
+    cluster.pause_and_kill_nodes(ARBITRATOR, 1, 2)
+    cluster.erase_disks(1)
+    cluster.start_nodes(ARBITRATOR, 1)
+    cluster.wait_for_status(lambda status: "without its voter state" in str(status["blocked"]),
+                            "the reason")
+    assert (cluster.get_status()["blocked"] or {}).get("command") is None

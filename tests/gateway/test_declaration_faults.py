@@ -80,6 +80,27 @@ def test_node_restarts_during_a_declaration(start_cluster):
     cluster.wait_for_status(lambda status: status["serving"], "the end of the declaration")
 
 
+def test_absent_node_returns_after_a_declaration_has_sealed_its_group(start_cluster):
+    cluster = start_cluster(node_count=6)
+    cluster.wait_until_healthy()
+    cluster.wait_for_durable_epochs(5)
+    cluster.kill_nodes(2)
+    with open_gateway(cluster, thread_count=1) as server:
+        load_items(server, 100)
+    cluster.wait_for_status(lambda status: status["nodes"][1].get("can_take_over"), "the backfill")
+    cluster.wait_for_durable_epochs(25)
+    cluster.pause_and_kill_nodes(ARBITRATOR, 1, 3, 5)
+    command = ["cluster", "declare-stopped", "--node", "0,1,3,5", "--yes"]
+    # It repeats only until the last answers of the stopped processes have expired.
+    result = wait_until(lambda: "still answers" not in (
+        result := cluster.run_command(*command, check=False)).stderr and result, "the declaration")
+    assert result.returncode == 0, result.stderr
+    cluster.start_nodes(2)
+    cluster.wait_until_live()
+    with open_gateway(cluster, thread_count=1) as server:
+        assert server.run_psql("SELECT count(*) FROM item") == "100"
+
+
 def insert_rows(server, row_ids, rows_per_write, epochs, stop_event):
     with open_connection(server) as connection:
         while not stop_event.is_set():

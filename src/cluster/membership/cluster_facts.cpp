@@ -137,6 +137,11 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
       has_replica_log || std::ranges::any_of(group.list_log_holders(), has_memory)
           ? LogState::kUnusable
           : LogState::kBlocked;
+  // Without such a node, a recovery has no disk of the group, so the group must go offline instead.
+  const bool has_remaining_node = std::ranges::any_of(group.live, [&](Member live) {
+    return get_node(live.node).report != nullptr &&
+           std::ranges::count(view_.excluded_processes, live.node) == 0;
+  });
   std::vector<NodeId> nodes = view_.topology.list_members(group_id);
   std::erase_if(nodes, [&](NodeId node) {
     const bool is_unusable =
@@ -146,7 +151,8 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
       return is_unusable;
     }
     const bool is_gone = evidence_.declared_stopped[node.value] && get_node(node).report == nullptr;
-    return !has_log || is_unusable || is_gone || may_have_discarded_log(view_, node);
+    return !has_log || is_unusable || is_gone ||
+           (has_remaining_node && may_have_discarded_log(view_, node));
   });
   return nodes;
 }

@@ -212,7 +212,11 @@ std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
       nodes.push_back(node);
     }
   }
-  return nodes;
+  // The command needs a receiver: a running data node that it does not name.
+  const auto can_receive = [&](Member process) {
+    return process.node != kArbitratorId && std::ranges::count(nodes, process.node) == 0;
+  };
+  return std::ranges::any_of(running_processes, can_receive) ? nodes : std::vector<NodeId>();
 }
 
 bool may_lose_durable_commits(const View& view, const std::vector<Member>& declared) {

@@ -64,6 +64,20 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
   }
 }
 
+// The holders have yet to copy the older records of a group that a declaration has just sealed.
+void keep_witnesses_of_sealed_groups(const ClusterFacts& facts, View& next) {
+  for (std::size_t index = 0; index < facts.get_view().groups.size(); ++index) {
+    const GroupView& previous = facts.get_view().groups[index];
+    if (!previous.is_sealed() || !next.groups[index].is_sealed()) {
+      continue;
+    }
+    for (WitnessSet set : previous.former_witnesses) {
+      std::erase_if(set.members, [&](Member member) { return !is_live_process(next, member); });
+      next.groups[index].former_witnesses.push_back(std::move(set));
+    }
+  }
+}
+
 // Marks every epoch above `restart_epoch` as lost, also in the generations of discarded views.
 void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts) {
   const bool was_discarding = std::exchange(view.is_discarding_epochs, false);
@@ -423,6 +437,9 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts,
   next.active_version = std::max(view.active_version, kMinActiveVersion);
   next.arbitrator = facts.get_arbitrator();
   start_generation(next, replicas);
+  if (view.is_discarding_epochs) {
+    keep_witnesses_of_sealed_groups(facts, next);
+  }
   record_former_replicas(view, next);
   plan_recovery_witnesses(facts, next);
   update_descriptions(facts, next);
