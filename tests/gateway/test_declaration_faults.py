@@ -77,7 +77,8 @@ def test_node_restarts_during_a_declaration(start_cluster):
     cluster.pause_and_kill_nodes(ARBITRATOR, 1, 3)
     kill_node_during_declaration(cluster, 2, should_restart=True)
     follow_advice(cluster)
-    cluster.wait_for_status(lambda status: status["serving"], "the end of the declaration")
+    # The command returns at the recovery's view, before the nodes have restored their disks.
+    wait_until(lambda: cluster.get_status()["serving"], "the restore", timeout_seconds=5)
 
 
 def test_absent_node_returns_after_a_declaration_has_sealed_its_group(start_cluster):
