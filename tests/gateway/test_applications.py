@@ -26,6 +26,7 @@ RADIUS_SCHEMAS = Path("/etc/freeradius/3.0/mods-config/sql")
 RADIUS_TABLES = (PROJECT_DIRECTORY / "examples/freeradius/expiring_tables.sql").read_text()
 USER_COUNT = 120
 SESSION_COUNT = 6
+SHORT_TIMER = ("-A", "TIMER_INTERVAL=1")
 
 
 @pytest.fixture(params=["gateway", "postgres"])
@@ -121,9 +122,24 @@ def test_kamailio_deletes_a_backlog_of_expired_contacts(gateway, free_port, tmp_
     gateway.run_psql("COPY location (ruid, expires) FROM STDIN",
                      input="live\t2100-01-01\n" + "".join(
                          f"{index}\t2021-06-01\n" for index in range(33_000)))
-    with run_kamailio(gateway, free_port, tmp_path / "kamailio.log", "-A", "WITHOUT_BATCHES"):
+    with run_kamailio(gateway, free_port, tmp_path / "kamailio.log", "-A", "WITHOUT_BATCHES",
+                      *SHORT_TIMER):
         wait_until(lambda: gateway.run_psql("SELECT ruid FROM location LIMIT 2") == "live",
                    "the deletion of the expired contacts")
+
+
+def test_kamailio_route_runs_before_the_unbounded_delete(gateway, free_port, tmp_path):
+    """A DELETE of the timer that exceeds its limit locks the table, so it must be infrequent."""
+    create_kamailio_tables(gateway)
+    gateway.run_psql("COPY location (ruid, expires) FROM STDIN",
+                     input="".join(f"{index}\t2021-06-01\n" for index in range(39_000)))
+
+    def count_contacts():
+        return int(gateway.run_psql("SELECT count(*) FROM location"))
+
+    with run_kamailio(gateway, free_port, tmp_path / "kamailio.log"):
+        wait_until(lambda: count_contacts() < 39_000, "the first deletion")
+        assert count_contacts() in (29_000, 19_000, 9_000)
 
 
 def test_kamailio(database, free_port, tmp_path):
@@ -142,7 +158,7 @@ def test_kamailio(database, free_port, tmp_path):
         if index % 2 == 0:
             assert phone.register(password, f"desk{index}", 0) == 200
 
-    with run_kamailio(server, free_port, tmp_path / "kamailio.log"):
+    with run_kamailio(server, free_port, tmp_path / "kamailio.log", *SHORT_TIMER):
         wait_until(SipPhone(free_port, "probe").is_served, "Kamailio")
         serve_users(serve_user, kill_nodes)
         expected = sorted(f"sip:desk{index}@127.0.0.1" for index in range(1, USER_COUNT, 2))

@@ -3,8 +3,10 @@
 import os
 import shutil
 import sys
+import uuid
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness.cluster import ClusterOptions, open_cluster
@@ -16,6 +18,7 @@ APPLICATIONS = Path(__file__).parent / "applications"
 TIME_ZONE = "America/New_York"
 EXPECTED_OUTPUT = "2024-07-01 12:00:00-04 1719849600\n"
 NODE_POSTGRES = "pg@8.16.3"
+EPOCH_QUERY = "SELECT tessdb_last_commit_epoch()"
 
 
 @pytest.fixture(scope="module")
@@ -52,8 +55,9 @@ def test_node_postgres(environment, tmp_path):
     assert run_program(["node", script], env=environment).stdout == EXPECTED_OUTPUT
 
 
-@pytest.mark.parametrize("pool_mode", ["session", "transaction"])
-def test_pgbouncer(environment, tmp_path, free_port, pool_mode):
+@pytest.fixture
+def pool_environment(environment, tmp_path, free_port, pool_mode):
+    """Return the variables that lead to a PgBouncer in `pool_mode`."""
     (tmp_path / "users").write_text(f'"admin" "{environment["PGPASSWORD"]}"\n')
     (tmp_path / "pgbouncer.ini").write_text(f"""
 [databases]
@@ -72,10 +76,50 @@ pool_mode = {pool_mode}
     try:
         wait_until(lambda: run_program([POSTGRES_PROGRAMS / "pg_isready"], False,
                                        env=variables).returncode == 0, "PgBouncer")
-        for zone, offset in [(TIME_ZONE, "-04"), ("Asia/Tokyo", "+09")]:
-            result = run_program([POSTGRES_PROGRAMS / "psql", "-XAtc",
-                                  "SELECT '2024-07-01'::timestamptz"],
-                                 env=variables | {"PGTZ": zone})
-            assert result.stdout == f"2024-07-01 00:00:00{offset}\n"
+        yield variables
     finally:
         kill_program(process)
+
+
+@pytest.mark.parametrize("pool_mode", ["session", "transaction"])
+def test_pgbouncer(pool_environment):
+    for zone, offset in [(TIME_ZONE, "-04"), ("Asia/Tokyo", "+09")]:
+        result = run_program([POSTGRES_PROGRAMS / "psql", "-XAtc",
+                              "SELECT '2024-07-01'::timestamptz"],
+                             env=pool_environment | {"PGTZ": zone})
+        assert result.stdout == f"2024-07-01 00:00:00{offset}\n"
+
+
+def open_pooled_connection(variables):
+    return psycopg.connect(host="127.0.0.1", port=variables["PGPORT"], user="admin",
+                           password=variables["PGPASSWORD"], dbname="tessdb", autocommit=True)
+
+
+def write_durably(connection):
+    """Return the epoch of a durable write, with one query string."""
+    cursor = connection.execute(
+        "BEGIN; SET LOCAL tessdb.wait_for_durability = on; "
+        f"INSERT INTO login (driver) VALUES ('{uuid.uuid4()}'); COMMIT; {EPOCH_QUERY}")
+    while cursor.nextset():
+        pass
+    return cursor.fetchone()[0]
+
+
+@pytest.mark.parametrize("pool_mode", ["session", pytest.param(
+    "transaction", marks=pytest.mark.xfail(reason="DRV72: the clients of a pool share sessions",
+                                           raises=AssertionError))])
+def test_pooled_client_gets_the_epoch_of_its_own_write(pool_environment):
+    with (open_pooled_connection(pool_environment) as connection,
+          open_pooled_connection(pool_environment) as other_connection):
+        write_durably(other_connection)
+        with other_connection.transaction():
+            epoch = write_durably(connection)
+        assert connection.execute(EPOCH_QUERY).fetchone() == (epoch,)
+
+
+@pytest.mark.parametrize("pool_mode", ["session"])
+def test_next_client_of_a_pooled_session_has_no_epoch(pool_environment):
+    with open_pooled_connection(pool_environment) as connection:
+        assert write_durably(connection)
+        connection.execute("DISCARD ALL")
+        assert connection.execute(EPOCH_QUERY).fetchone() == (None,)

@@ -112,6 +112,7 @@ std::string SqlSession::execute_discard(const Invocation& invocation) {
   invocation.channel.close_portals(0);
   invocation.channel.close_statements("");
   settings_.reset_all();
+  last_commit_epoch_.reset();
   return "DISCARD ALL";
 }
 
