@@ -241,7 +241,8 @@ class Cluster:
 
     def wait_for_durable_epochs(self, count: int = 10) -> None:
         """Wait until `count` more epochs are durable, all of them in the current generation."""
-        generation, number = max(self.get_durable_epoch(), (self.get_status()["generation"], 0))
+        status = self.wait_for_status(lambda status: status["generation"] is not None, "a view")
+        generation, number = max(parse_epoch(status["durable_epoch"]), (status["generation"], 0))
         wait_until(lambda: self.get_durable_epoch() >= (generation, number + count),
                    f"{count} more durable epochs", self.options.wait_timeout_seconds)
 

@@ -114,7 +114,7 @@ def kill_group_at_once(trial: Trial) -> None:
     trial.hold_fault()
     trial.record_event("restart")
     cluster.start_nodes(*group)
-    cluster.wait_for_status(lambda status: status["generation"] > generation, "the recovery")
+    cluster.wait_for_status(lambda status: (status["generation"] or 0) > generation, "the recovery")
     trial.wait_for_failover([])
     trial.wait_for_rejoin()
 
