@@ -414,6 +414,20 @@ TimePoint Dispatcher::get_next_poll_time() const {
                   std::max(earliest_deadline_, earliest_expiry_scan_time_));
 }
 
+// A large read can keep its worker silent. It has no identity, so each resend would run it again
+// and prolong the silence. The router closes the connection if the silence lasts.
+bool Dispatcher::is_large_read_in_flight(const Slot& slot) {
+  constexpr std::size_t kMaxSmallReadSize = 64 * kKiB;
+  if (slot.state != State::kSent || slot.request->target.is_write ||
+      slot.request->target.size <= kMaxSmallReadSize) {
+    return false;
+  }
+  const WorkerLink& link = *slot.route.link;
+  return link.has_answered && link.connection_number == slot.route.connection_number &&
+         link.endpoint.node == slot.route.primary.node &&
+         router_.get_route(slot.partition).primary == slot.route.primary;
+}
+
 void Dispatcher::resend_requests(bool includes_all_waiting) {
   if (router_.get_partition_count() == 0) {
     return;
@@ -422,7 +436,7 @@ void Dispatcher::resend_requests(bool includes_all_waiting) {
                                                       "Requests whose route changed");
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
-    if (slot.request != nullptr && slot.state != State::kHeld &&
+    if (slot.request != nullptr && slot.state != State::kHeld && !is_large_read_in_flight(slot) &&
         (slot.route != router_.get_route(slot.partition) ||
          (includes_all_waiting && slot.state == State::kWaiting))) {
       resend_count.add();

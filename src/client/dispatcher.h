@@ -95,6 +95,7 @@ class Dispatcher {
   void handle_refusal(Slot& slot, Refusal& refusal);
   void schedule_retry(Slot& slot, const Refusal& refusal);
   [[nodiscard]] static bool may_have_executed(const Slot& slot);
+  [[nodiscard]] bool is_large_read_in_flight(const Slot& slot);
   void resend_requests(bool includes_all_waiting);
   void run_retries();
   void resume_blocked_sends();

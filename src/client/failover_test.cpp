@@ -188,6 +188,39 @@ TEST_F(FailoverTest, ForwardsThroughAnotherNodeWhileThePrimaryIsUnreachable) {
   EXPECT_EQ(take_send().receiver, first.receiver);
 }
 
+class LargeReadFailoverTest : public FailoverTest {
+ protected:
+  // Returns the worker that has received the large read, and has answered an earlier request.
+  Endpoint start_large_read() {
+    start(read_);
+    commit(take_send());
+    Program program;
+    program.read("account", {parameter(0)}).abort_unless(parameter(1) != std::string("a"));
+    client->execute_async(PreparedTransaction(program), {7, std::string(100'000, 'x')}, {},
+                          [this](const TransactionResult& result) { results_.push_back(result); });
+    return take_send(1ms).receiver;
+  }
+};
+
+TEST_F(LargeReadFailoverTest, IsNotResentWhileItsWorkerIsBusyForASecond) {
+  silent_endpoints.insert(start_large_read());
+  run_for(1s);
+  EXPECT_THAT(take_messages<ExecuteRequest>(), IsEmpty());
+}
+
+TEST_F(LargeReadFailoverTest, IsForwardedAfterItsConnectionIsClosed) {
+  const Endpoint worker = start_large_read();
+  silent_endpoints.insert(worker);
+  EXPECT_NE(take_send(1400ms).receiver, worker);
+}
+
+TEST_F(LargeReadFailoverTest, IsResentToANewPrimary) {
+  const Endpoint worker = start_large_read();
+  pause_node(worker.node);
+  exclude_node(worker.node);
+  EXPECT_NE(take_send(300ms).receiver, worker);
+}
+
 TEST_F(FailoverTest, DoesNotResendASlowRequestWhileTheWorkerAnswersProbes) {
   start(debit_);
   commit(take_send(5s));

@@ -79,6 +79,7 @@ void Router::handle_link_failure(Endpoint peer) {
 
 void Router::reset_connection(WorkerLink& link) {
   ++link.connection_number;
+  has_route_change_ = true;  // A large read may still wait on a link that no route uses.
   link.has_answered = false;
   link.window = {};
   link.probe_time = kNever;
