@@ -116,6 +116,7 @@ void Worker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string
 
 TimePoint Worker::poll(TimePoint now) {
   monitor_.set_restoring(replication_.is_restoring());
+  replication_.set_fenced(monitor_.is_fenced());
   if (transactions_.has_done_long_work()) [[unlikely]] {
     monitor_.record_long_work();
   }

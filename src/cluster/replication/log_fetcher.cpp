@@ -39,6 +39,19 @@ FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog&
           .request_id = request.request_id};
 }
 
+bool truncate_after_close(Epoch epoch, LogPiece& piece) {
+  ByteView remainder = piece.records;
+  while (const std::optional<LogRecord> record = consume_log_record(remainder)) {
+    if (record->type == RecordType::kEpochClose &&
+        Decoder(record->payload).read<Epoch>() >= epoch) {
+      piece.last_lsn = record->position.lsn;
+      piece.records.resize(piece.records.size() - remainder.size());
+      return true;
+    }
+  }
+  return false;
+}
+
 LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
                        LogState state, TimePoint start_time)
     : context_(context),
@@ -253,6 +266,30 @@ void LogFetcher::update_state() {
   }
 }
 
+bool LogFetcher::needs_restart_epoch() const {
+  if (!context_.is_fenced || context_.view.restart_epochs.empty()) {
+    return false;
+  }
+  const Epoch restart_epoch = context_.view.restart_epochs.back();
+  const Epoch epoch = log_.get_state().get_epoch();
+  if (epoch <= restart_epoch) {
+    return true;
+  }
+  // A log enters the next epoch before it closes the restart epoch, at which a restore ends.
+  LogPiece last = log_.get_buffer().copy_piece(log_.get_tail().lsn, ReadDirection::kForward, 1);
+  return epoch.generation == restart_epoch.generation && !last.records.empty() &&
+         !truncate_after_close(restart_epoch, last);
+}
+
+FetchRequest LogFetcher::make_request(std::uint64_t window_bytes) const {
+  return {partition_,
+          get_group().term,
+          log_.summarize(),
+          window_bytes,
+          ++context_.last_fetch_request,
+          needs_restart_epoch()};
+}
+
 void LogFetcher::request_pieces(TimePoint now) {
   if (now >= source_deadline_) {
     source_.reset();
@@ -272,18 +309,16 @@ void LogFetcher::request_pieces(TimePoint now) {
   }
   Holder& holder = holders_[*source_];
   if (!std::exchange(holder.is_sending, true)) {
-    holder.piece_request = ++context_.last_fetch_request;
+    const FetchRequest request = make_request(get_window_bytes(context_.settings));
+    holder.piece_request = request.request_id;
     holder.progress_time = now;
     source_deadline_ = now + 2 * (context_.settings.retransmit_interval + max_piece_delay_);
-    context_.send(*source_,
-                  FetchRequest{partition_, get_group().term, log_.summarize(),
-                               get_window_bytes(context_.settings), holder.piece_request});
+    context_.send(*source_, request);
   }
 }
 
 void LogFetcher::send_probes() {
-  const FetchRequest request{partition_, get_group().term, log_.summarize(), 0,
-                             ++context_.last_fetch_request};
+  const FetchRequest request = make_request(0);
   for (const Member source : sources_) {
     context_.send_unless_backlogged(source.node, request);
   }

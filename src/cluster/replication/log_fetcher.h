@@ -11,6 +11,9 @@ namespace tessdb {
 // Returns the answer of a process that holds `log`, without a piece.
 FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog& log);
 
+// Removes the records after the one that closes `epoch`. Returns false if `piece` has none.
+bool truncate_after_close(Epoch epoch, LogPiece& piece);
+
 // Extends the log of a replica from the logs of its group's witnesses and former live nodes. A
 // promoted node uses it before it becomes primary, and an absent replica while no primary can serve
 // its stream. If they lack a record, it asks all other processes, which may have witness files.
@@ -68,6 +71,8 @@ class LogFetcher {
   [[nodiscard]] bool has_holder(RecordAvailability availability) const;
   [[nodiscard]] bool is_awaited_holder(NodeId node) const;
   void handle_extension(Member sender, const FetchResponse& response, TimePoint now);
+  [[nodiscard]] bool needs_restart_epoch() const;
+  [[nodiscard]] FetchRequest make_request(std::uint64_t window_bytes) const;
   void request_pieces(TimePoint now);
   void send_probes();
   void record_progress(Lsn remaining_record_count, TimePoint now);

@@ -96,6 +96,8 @@ struct FetchRequest {
   // The witness sends pieces until they reach this size. A request for 0 bytes is a probe.
   std::uint64_t window_bytes = 0;
   std::uint64_t request_id = 0;  // Increases within one worker.
+  // A cluster recovery has started, and the requester's log ends before the last restart epoch.
+  bool needs_restart_epoch = false;
 };
 
 // Whether a process has the first record that the sender of a probe lacks.

@@ -26,6 +26,7 @@ class ReplicationService final : public Actor {
   // the service.
   void add_partition(PartitionId partition, ReplicatedState& state, ReplicaStore& store);
   void remove_partition(PartitionId partition, TimePoint now);
+  void set_fenced(bool is_fenced) { context_.is_fenced = is_fenced; }
 
   // Returns true while any partition is being restored from disk.
   [[nodiscard]] bool is_restoring() const {

@@ -206,7 +206,9 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
     update_coverage();
   }
   dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
-    send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
+    if (!send_piece_before_restart(sender, request)) {
+      send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
+    }
   });
   dispatch_message<ReplicaProgress>(
       message, [&](const ReplicaProgress& progress) { handle_replica_progress(sender, progress); });
@@ -277,6 +279,39 @@ bool Witness::is_collecting() const {
                              &WitnessSet::members) &&
          (backfill_ || context_.is_reading_witness_files ||
           (is_searching() && log_.has_earlier_archives() && search_.round_count <= 1));
+}
+
+// If the primary stopped before this log began, no backfill can adopt the earlier archives. Those
+// from before a declaration may have its discarded history.
+bool Witness::send_piece_before_restart(Member requester, const FetchRequest& request) {
+  const View& view = context_.view;
+  if (!request.needs_restart_epoch || request.term != get_group().term || log_.is_started() ||
+      view.restart_epochs.empty() ||
+      view.restart_epochs.back().generation + 1 != view.get_generation()) {
+    return false;
+  }
+  const Epoch restart_epoch = view.restart_epochs.back();
+  const Lsn next_lsn = request.log.commit.lsn + 1;
+  LogArchive* archive = log_.find_archive(restart_epoch.generation, next_lsn);
+  if (archive == nullptr) {
+    return false;
+  }
+  FetchResponse response = make_fetch_response(request, {});
+  response.tail = archive->get_end();
+  response.commit_lsn = response.tail.lsn;
+  if (request.window_bytes == 0) {
+    response.availability = RecordAvailability::kPresent;
+    response.has_next_piece = log_.has_pending_read(requester.node);
+    context_.send(requester.node, response);
+    return true;
+  }
+  archive->read_piece(next_lsn, requester.node,
+                      [this, requester, response, restart_epoch](const LogPiece& piece) mutable {
+                        response.piece = piece;
+                        truncate_after_close(restart_epoch, response.piece);
+                        context_.send(requester.node, response);
+                      });
+  return true;
 }
 
 void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn) {

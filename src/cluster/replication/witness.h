@@ -90,6 +90,8 @@ class Witness {
   // Returns true until a witness without predecessors has taken over the records of the primary and
   // of its own files.
   [[nodiscard]] bool is_collecting() const;
+  // Returns false unless `request` needs records of an ended generation that this witness has.
+  bool send_piece_before_restart(Member requester, const FetchRequest& request);
   void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
   // Returns true if an absent replica's disk may lack records that only its peers have.
   [[nodiscard]] bool awaits_first_backfill() const;

@@ -192,6 +192,17 @@ bool WitnessLog::contains(Lsn lsn) const {
          });
 }
 
+LogArchive* WitnessLog::find_archive(std::uint32_t generation, Lsn lsn) {
+  LogArchive* best = nullptr;
+  for (LogArchive& archive : archives_) {
+    if (archive.get_generation() == generation && archive.contains(lsn) &&
+        (best == nullptr || archive.get_end() > best->get_end())) {
+      best = &archive;
+    }
+  }
+  return best;
+}
+
 bool WitnessLog::has_pending_read(NodeId reader) const {
   return std::ranges::any_of(
       archives_, [&](const LogArchive& archive) { return archive.has_pending_read(reader); });

@@ -28,7 +28,8 @@ class WitnessLog {
   // Returns the coverage of their tail if the log now ends with that.
   std::optional<AckCoverage> restore_pieces(StoredWitnessLog stored);
   // Ends the log after a cluster recovery. It is unknown which of its records have survived, so
-  // they are then read only backward, by a backfill that compares their positions.
+  // they are then read only backward, by a backfill that compares their positions, or up to the
+  // restart epoch by another recovery.
   void start_generation();
   // Writes all records to disk, and then the statement `coverage`.
   void write_tail(AckCoverage coverage);
@@ -42,6 +43,8 @@ class WitnessLog {
   void read_piece(Lsn lsn, ReadDirection direction, NodeId reader, PieceCallback callback);
   // Returns true if a forward read finds `lsn`.
   [[nodiscard]] bool contains(Lsn lsn) const;
+  // Returns the most recent archive of `generation` that contains `lsn`, or nullptr.
+  LogArchive* find_archive(std::uint32_t generation, Lsn lsn);
   [[nodiscard]] bool has_pending_read(NodeId reader) const;
 
   void handle_disk_message(const Message& message, TimePoint now);

@@ -533,6 +533,29 @@ TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsErasedPeersAfterAClusterStop
   expect_takeover(write, 2);
 }
 
+TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesPeersThatAreErasedAsTheyRestore) {
+  start_cluster();
+  Call write = stop_cluster_without_a();
+  intercept_frames<StreamRequest>(FrameAction::kHold, [&](const FrameEvent& event, const auto&) {
+    return std::ranges::count(peers_, event.receiver.node) > 0;
+  });
+  Nodes processes = cluster_->list_processes();
+  std::erase(processes, kA);
+  start_nodes(processes);
+  wait_until(
+      "the recovery", [&] { return get_view().get_generation() == 2; }, 1min);
+  run_for(20ms);
+  crash_nodes(peers_);
+  release_frames();
+  for (const NodeId peer : peers_) {
+    get_disk(peer).set_image({});
+  }
+  start_nodes(Nodes{kA} + peers_);
+  wait_until(
+      "the second recovery", [&] { return get_view().get_generation() == 3; }, 1min);
+  expect_takeover(write, 3);
+}
+
 TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsDeclaredPeersAfterAClusterStop) {
   options_.shape.group_count = 1;
   start_cluster();

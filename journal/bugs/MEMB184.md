@@ -1,0 +1,11 @@
+# MEMB184: a last replica that dies while it restores takes its group's durable commits with it
+
+- **Found by:** the core tester (a model).
+- **Symptom:** node 2 was absent during a `cluster stop`. Node 1 lost its disk after the view of the recovery, before it had restored. `status` then advised a backup, although the witnesses' files had every commit.
+- **Cause:** after that view the files belong to an earlier generation, which only a backfill from a running primary could read.
+- **Fix:** in a second cluster recovery, a replica whose log ends before the last restart epoch asks for those records. A witness whose log has not started in the new generation supplies them,
+  up to the record that closes that epoch. Those are valid in both generations. Files from before a declaration that skipped generations are not used.
+- **Limits:** writes stop until that recovery, which starts when node 1 runs with an empty disk or is declared stopped. A witness that missed a change of primary in the last epoch
+  before the first recovery can hold another end of that epoch, and no primary is left to compare it with.
+- **Cost:** such a fetch takes one round trip for each piece.
+- **Test:** `AbsentNodeReplacesPeersThatAreErasedAsTheyRestore`. The tester's script passes.
