@@ -85,10 +85,11 @@ class AsyncClient {
 
   // Schema changes are transactions: their results have an ID and an epoch.
   void create_table_async(TableSchema schema, TransactionCallback callback);
-  // Also fails with kConflict if `expected_version` is set and the schema has another version.
-  void create_table_at_version_async(TableSchema schema,
-                                     std::optional<SchemaVersion> expected_version,
-                                     TransactionCallback callback);
+  // Also fails with kConflict if another table, or an index or key of one, has one of the
+  // `exclusive_names`. A primary key has its name in SQL.
+  void create_table_with_exclusive_names_async(TableSchema schema,
+                                               std::vector<std::string> exclusive_names,
+                                               TransactionCallback callback);
   void drop_table_async(std::string table, TransactionCallback callback);
   void add_column_async(std::string table, ColumnSchema column, TransactionCallback callback);
   void truncate_table_async(std::string table, bool restarts_sequences,

@@ -209,15 +209,16 @@ void AsyncClient::wait_until_durable_async(Epoch epoch, StatusCallback callback)
 }
 
 void AsyncClient::create_table_async(TableSchema schema, TransactionCallback callback) {
-  create_table_at_version_async(std::move(schema), std::nullopt, std::move(callback));
+  create_table_with_exclusive_names_async(std::move(schema), {}, std::move(callback));
 }
 
-void AsyncClient::create_table_at_version_async(TableSchema schema,
-                                                std::optional<SchemaVersion> expected_version,
-                                                TransactionCallback callback) {
+void AsyncClient::create_table_with_exclusive_names_async(TableSchema schema,
+                                                          std::vector<std::string> exclusive_names,
+                                                          TransactionCallback callback) {
   const std::uint64_t sequence_hash_seed = hash_partition_key(schema.name);
-  post(make_schema_change_task(CreateTable{std::move(schema), sequence_hash_seed, expected_version},
-                               std::move(callback)));
+  post(make_schema_change_task(
+      CreateTable{std::move(schema), sequence_hash_seed, std::move(exclusive_names)},
+      std::move(callback)));
 }
 
 void AsyncClient::drop_table_async(std::string table, TransactionCallback callback) {

@@ -3,6 +3,7 @@
 import concurrent.futures
 import os
 import signal
+import threading
 
 import psycopg
 
@@ -117,6 +118,30 @@ def test_table_with_a_colliding_name_is_never_visible(connect):
                     execute_statement(writer, f"INSERT INTO {name} VALUES (NULL)")
             assert {future.result() for future in futures} == {None, b"42P07"}
             writer.execute("DROP TABLE IF EXISTS a, b")
+
+
+def test_table_creation_is_not_repeated_for_unrelated_schema_changes(shared_cluster, connect):
+    def repeat_truncation(connection, name):
+        while not stop_event.is_set():
+            connection.execute(f"TRUNCATE {name}")
+
+    def count_requests():
+        return sum(shared_cluster.get_log_path(node_id).read_text().count('create table "late_')
+                   for node_id in shared_cluster.node_ids)
+
+    creator, stop_event = connect(), threading.Event()
+    for name in "abcd":
+        creator.execute(f"CREATE TABLE {name} (id int PRIMARY KEY)")
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(repeat_truncation, connect(), name) for name in "abcd"]
+        try:
+            for index in range(10):
+                creator.execute(f"CREATE TABLE late_{index} (id int PRIMARY KEY, code int UNIQUE)")
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+    assert count_requests() <= 40  # The client resends a request that a busy node has not answered.
 
 
 def test_unique_key_is_built_beside_an_unfinished_one_with_duplicates(start_cluster):

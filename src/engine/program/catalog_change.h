@@ -15,8 +15,8 @@ struct CreateTable {
   static constexpr bool kIsExtensible = true;
   TableSchema schema;
   std::uint64_t sequence_hash_seed = 0;  // As in TableIds.
-  // If set and the catalog has another version, the coordinator fails the change with kConflict.
-  std::optional<SchemaVersion> expected_version{};
+  // As in AsyncClient::create_table_with_exclusive_names_async. Only the coordinator checks them.
+  std::vector<std::string> exclusive_names{};
 };
 
 struct DropTable {

@@ -93,8 +93,10 @@ Definition translate_creation(const ParseNode& statement, const SchemaCache& sch
       reject_used_index_name(schema, table.name, name);
     }
   }
+  std::vector<std::string> exclusive_names = list_key_names(table);
+  exclusive_names.push_back(table.name);
   return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
-          CreateTable{.schema = std::move(table), .expected_version = schema.get_version()}};
+          CreateTable{.schema = std::move(table), .exclusive_names = std::move(exclusive_names)}};
 }
 
 AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& table,

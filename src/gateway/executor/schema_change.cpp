@@ -8,7 +8,7 @@ namespace {
 
 struct ChangeSubmitter {
   void operator()(const CreateTable& change) {
-    client.create_table_at_version_async(change.schema, change.expected_version, callback);
+    client.create_table_with_exclusive_names_async(change.schema, change.exclusive_names, callback);
   }
   void operator()(const DropTable& change) { client.drop_table_async(change.table, callback); }
   void operator()(const AddColumn& change) {

@@ -11,6 +11,7 @@ namespace tessdb::gateway {
 namespace {
 
 constexpr std::uint32_t kMaxNameRetryMilliseconds = 250;
+constexpr std::uint32_t kMaxExclusiveNameAttemptCount = 8;
 constexpr Duration kFirstDefinitionRetryDelay = 1ms;
 constexpr Duration kMaxDefinitionRetryDelay = 100ms;
 
@@ -59,7 +60,7 @@ bool SqlSession::undo_name_collision(const CatalogChange& change) {
 
 std::string SqlSession::execute_definition(const Invocation& invocation) {
   for (std::uint32_t attempt = 0;; ++attempt) {
-    if (std::optional<std::string> command_tag = try_definition(invocation)) {
+    if (std::optional<std::string> command_tag = try_definition(invocation, attempt)) {
       return *std::move(command_tag);
     }
     task_.sleep_for(compute_backoff(attempt, kFirstDefinitionRetryDelay, kMaxDefinitionRetryDelay,
@@ -67,10 +68,11 @@ std::string SqlSession::execute_definition(const Invocation& invocation) {
   }
 }
 
-std::optional<std::string> SqlSession::try_definition(const Invocation& invocation) {
+std::optional<std::string> SqlSession::try_definition(const Invocation& invocation,
+                                                      std::uint32_t attempt) {
   require_write_access(Role::kAdmin);
   cluster_.refresh_schema(task_);
-  const Definition definition =
+  Definition definition =
       translate_definition(invocation.statement.node, cluster_.schema, get_format_context());
   if (!invocation.ends_transaction || !get_transaction().is_empty() || get_transaction().has_id()) {
     throw_unsupported(definition.command_tag + " in a transaction of several statements",
@@ -79,12 +81,18 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
   if (!definition.change) {
     return skip_definition(invocation, definition.command_tag);
   }
+  // The cluster knows only the stored names, so it can reject one that SQL permits, such as the
+  // primary key's name of a table without one.
+  if (auto* creation = std::get_if<CreateTable>(&*definition.change);
+      creation != nullptr && attempt >= kMaxExclusiveNameAttemptCount) {
+    creation->exclusive_names.clear();
+  }
   std::optional<SqlError> failure;
   try {
     last_commit_epoch_ = change_schema(*definition.change, cluster_, task_,
                                        settings_.is_enabled(Setting::kWaitForDurability));
   } catch (const SqlError& error) {
-    // The names of the table were checked against an earlier version of the schema.
+    // Another table has got one of its names since the gateway checked them.
     if (error.code == sqlstate::kSerializationFailure &&
         std::holds_alternative<CreateTable>(*definition.change)) {
       return std::nullopt;

@@ -139,7 +139,7 @@ class SqlSession final : public SessionContext {
   std::string execute_definition(const Invocation& invocation);
   // Returns the command tag, or std::nullopt if a concurrent schema change requires another
   // attempt.
-  std::optional<std::string> try_definition(const Invocation& invocation);
+  std::optional<std::string> try_definition(const Invocation& invocation, std::uint32_t attempt);
   // `change` has added an index. Returns true if it was dropped again, because its name is taken.
   bool undo_name_collision(const CatalogChange& change);
   // Ends a definition that the cached schema satisfies already.

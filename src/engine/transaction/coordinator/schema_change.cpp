@@ -1,8 +1,34 @@
 #include "engine/transaction/coordinator/schema_change.h"
 
+#include <set>
+
 #include "common/errors.h"
+#include "engine/program/staged_table_name.h"
 
 namespace tessdb {
+namespace {
+
+Status check_exclusive_names(const std::vector<std::string>& names, const Catalog& catalog) {
+  if (names.empty()) {
+    return {};
+  }
+  const std::set<std::string_view> name_set(names.begin(), names.end());
+  const auto is_exclusive = [&](const std::string& name) { return name_set.contains(name); };
+  for (const auto& entry : catalog.get_tables()) {
+    const TableSchema& schema = entry.second->schema;
+    if (!is_staged_table_name(schema.name) &&
+        (is_exclusive(schema.name) ||
+         is_exclusive(schema.annotation.empty() ? schema.name + "_pkey" : schema.annotation) ||
+         std::ranges::any_of(schema.indexes, is_exclusive, &IndexSchema::name) ||
+         std::ranges::any_of(schema.unique_keys, is_exclusive, &UniqueKeySchema::name))) {
+      return make_error(ErrorCode::kConflict, "table '{}' uses one of the exclusive names",
+                        schema.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 Status check_change_rows(ByteView logged_change, const RowStore& store) {
   // Every partition calls this, so it must not decode a large change of another kind.
@@ -74,10 +100,8 @@ bool SchemaChange::validate_change() {
   const Result<Catalog> next = catalog.apply_change(*change, epoch.generation);
   validation_status_ = next.get_status();
   if (const auto* creation = std::get_if<CreateTable>(&*change);
-      next.is_ok() && creation != nullptr &&
-      creation->expected_version.value_or(catalog.get_version()) != catalog.get_version()) {
-    validation_status_ = make_error(ErrorCode::kConflict, "the schema version is {}; expected {}",
-                                    catalog.get_version(), creation->expected_version.value());
+      next.is_ok() && creation != nullptr) {
+    validation_status_ = check_exclusive_names(creation->exclusive_names, catalog);
   }
   required_durable_epoch_ = next.is_ok() && catalog.must_be_durable_before(*next) ? epoch : Epoch();
   logged_change_ = encode_logged_change(payload, epoch.generation);

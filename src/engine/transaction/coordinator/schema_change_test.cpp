@@ -188,15 +188,15 @@ TEST_F(SchemaChangeTest, CopyOfAPartitionIsNotAWrite) {
   EXPECT_EQ(check_unchanged_since({0}), ErrorCode::kConflict);
 }
 
-TEST_F(SchemaChangeTest, CreationFailsUnlessTheCatalogHasItsExpectedVersion) {
-  const SchemaVersion version = get_state({0}).get_catalog().get_version();
-  const auto create_table = [&](const std::string& name) {
+TEST_F(SchemaChangeTest, CreationFailsIfAnotherTableHasAnExclusiveName) {
+  const auto create_table = [&](const std::string& exclusive_name) {
     return find_code(send_schema_change(
-        CreateTable{.schema = {name, {{"id"}}, {"id"}}, .expected_version = version}));
+        CreateTable{.schema = {"card", {{"id"}}, {"id"}}, .exclusive_names = {exclusive_name}}));
   };
-  EXPECT_EQ(create_table("first"), ErrorCode::kOk);
-  EXPECT_EQ(create_table("second"), ErrorCode::kConflict);
-  EXPECT_FALSE(get_state({0}).get_catalog().find_table("second").is_ok());
+  for (const char* name : {"account", "account_pkey", "phone"}) {
+    EXPECT_EQ(create_table(name), ErrorCode::kConflict) << name;
+  }
+  EXPECT_EQ(create_table("card"), ErrorCode::kOk);
 }
 
 }  // namespace
