@@ -8,3 +8,4 @@
 - **No fix in the servers:** in both cases the only copy is gone before a process of this release can act. Erasing the arbitrator during the backfill still loses the log.
 - **Remainder:** after an upgrade without that step, `status` shows "not known" for the absent node until it runs, because no process knows where its disk ends.
 - **Test:** `test_replacement_of_the_arbitrator_keeps_its_witness_log` follows the new steps. It also passes with the earlier servers.
+- **Test of the limit:** `test_absent_node_can_take_over_after_the_arbitrator_is_erased`, expected to fail.

@@ -11,3 +11,5 @@
 - **Cost:** if the remaining node never returns, its group needs a backup, because no disk has the kept history.
 - **Test:** `test_declared_arbitrator_returns_during_a_declaration`, which fails without the fix. In 18 more runs, a remaining node restarted 0 to 30 ms after the first view,
   with and without the declared rack. Each ended with exactly the rows of the kept history.
+- **Loss that the list also fixes,** found by the tester of the operator's tools (a model): the recovery ignored the disk of a remaining node that was not live, and returned to epoch 0.0
+  (`test_declaration_recovers_the_disk_of_a_node_that_left_after_the_arbitrator`, which fails without it).

@@ -8,4 +8,4 @@
 - **Limits:** writes stop until that recovery, which starts when node 1 runs with an empty disk or is declared stopped. A witness that missed a change of primary in the last epoch
   before the first recovery can hold another end of that epoch, and no primary is left to compare it with.
 - **Cost:** such a fetch takes one round trip for each piece.
-- **Test:** `AbsentNodeReplacesPeersThatAreErasedAsTheyRestore`. The tester's script passes.
+- **Test:** `AbsentNodeReplacesPeersThatAreErasedAsTheyRestore`. The tester's script fails without the fix, and passes with it.

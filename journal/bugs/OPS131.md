@@ -8,3 +8,4 @@
 - **Cost:** none.
 - **Test:** `test_printed_command_omits_the_nodes_of_an_offline_group`.
 - **Remainder:** the tester of the fix (a model) saw `status` still name them after `cluster stop`, with an absent replica and an empty peer in the only online group.
+  The cluster does wait for their watermarks there. `test_printed_command_omits_an_offline_group_after_a_cluster_stop` is expected to fail.

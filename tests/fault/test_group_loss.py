@@ -11,6 +11,7 @@ import pytest
 from fault.client_shell import ClientShell, CounterWriter
 from harness.cluster import ARBITRATOR
 from harness.programs import prevent_preemption
+from harness.waiting import wait_until
 
 
 def open_client(cluster):
@@ -159,6 +160,46 @@ def lose_rack_while_two_nodes_are_down(start_cluster):
 def test_returning_nodes_replace_a_rack_that_failed_without_them(start_cluster):
     cluster, client, key = lose_rack_while_two_nodes_are_down(start_cluster)
     cluster.start_nodes(3, 5)
+    assert client.wait_until_ok("read", "balance", key).values == ["7"]
+
+
+def terminate_process(cluster, node_id):
+    cluster.send_signal(signal.SIGTERM, node_id)
+    cluster.wait_for_exit(node_id)
+
+
+def test_graceful_stops_without_the_arbitrator_keep_commits(start_cluster):
+    cluster = start_cluster(settings={"membership.command_timeout": "4s"})
+    client = open_client(cluster)
+    writer = CounterWriter(client, "balance", client.find_key(1))
+    for node_id in (ARBITRATOR, 1, 3):
+        time.sleep(1.5)
+        terminate_process(cluster, node_id)
+    writer.stop()
+    terminate_process(cluster, 4)
+    cluster.start_nodes(ARBITRATOR, 1, 3, 4)
+    stored_value = int(client.wait_until_ok("read", "balance", writer.key).values[0])
+    assert stored_value >= writer.list_acknowledged(0)[-1][0]
+
+
+def test_declaration_recovers_the_disk_of_a_node_that_left_after_the_arbitrator(start_cluster):
+    cluster = start_cluster(node_count=2, settings={"membership.command_timeout": "4s"})
+    client = open_client(cluster)
+    key = client.find_key(0)
+    client.require("upsert", "balance", key, 7)
+    cluster.wait_for_durable_epochs(5)
+    for node_id in (ARBITRATOR, 1):
+        terminate_process(cluster, node_id)
+        time.sleep(1.5)
+    cluster.kill_nodes(2)
+    cluster.start_nodes(ARBITRATOR, 1)
+
+    def is_serving_after_advice():
+        if (cluster.get_status()["blocked"] or {}).get("command"):
+            cluster.run_command("cluster", "declare-stopped", "--node", 2, "--yes", check=False)
+        return cluster.get_status()["serving"]
+
+    wait_until(is_serving_after_advice, "the recovery")
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 

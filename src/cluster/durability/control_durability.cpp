@@ -9,6 +9,7 @@ namespace tessdb {
 namespace {
 
 constexpr const char* kStopReason = "the cluster is stopping";
+constexpr Duration kWritePauseDuration = 500ms;
 // Each epoch message supersedes the earlier ones, so a peer that does not read is sent no more.
 constexpr std::size_t kMaxQueuedBytes = 16 * kKiB;
 
@@ -168,6 +169,10 @@ void ControlDurability::request_cluster_stop() {
   known_.stop_phase = std::max(known_.stop_phase, StopPhase::kRefusingWrites);
 }
 
+void ControlDurability::request_write_pause(TimePoint now) {
+  pause_request_deadline_ = now + kWritePauseDuration;
+}
+
 bool ControlDurability::is_durable_replica(NodeId node) const {
   return has_view() && find_member(view_.get_group(node).live, node) != nullptr &&
          known_.view_number >= view_.live_since[node.value] &&
@@ -184,6 +189,7 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
     known_.non_durable_replicas = std::move(announcement.non_durable_replicas);
     known_.unhealthy_disks = std::move(announcement.unhealthy_disks);
     known_.silent_group = announcement.silent_group;
+    known_.pauses_writes = announcement.pauses_writes;
     known_.interval_nanoseconds = announcement.interval_nanoseconds;
     known_.covered_groups = std::move(announcement.covered_groups);
     known_.slow_groups = std::move(announcement.slow_groups);
@@ -215,6 +221,9 @@ void ControlDurability::handle_report(Member sender, EpochReport report, TimePoi
   known_.announced = std::max(known_.announced, report.announced);
   last_write_epoch_ = std::max(last_write_epoch_, report.last_write_epoch);
   enter_stop_phase(report.stop_phase, now);
+  if (report.requests_write_pause) {
+    write_pause_deadline_ = now + kWritePauseDuration;
+  }
   if (leader_) {
     leader_->record_report(sender, std::move(report));
   }
@@ -255,6 +264,7 @@ void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
   announcement_time_ = now;
   EpochAnnouncement announcement = leader.make_announcement(known_, now);
   announcement.interval_nanoseconds = settings_.epoch_interval / 1ns;
+  announcement.pauses_writes = now < write_pause_deadline_;
   for (const NodeId node : view_.topology.list_members()) {
     if (node != context_.self.node) {
       send_to_peer(node, announcement);
@@ -311,7 +321,8 @@ void ControlDurability::send_report(TimePoint now) {
                      .has_disk_failure = disk_.has_error || is_stalled,
                      .stop_phase = known_.stop_phase,
                      .is_fenced = fenced_worker_count_ == context_.get_worker_count(),
-                     .backlog_limit = get_backlog_limit(now)};
+                     .backlog_limit = get_backlog_limit(now),
+                     .requests_write_pause = now < pause_request_deadline_};
   if (leader_) {
     handle_report({context_.self.node, context_.incarnation}, std::move(report), now);
   } else {
@@ -352,6 +363,9 @@ void ControlDurability::update_workers(TimePoint now) {
   update.interval_nanoseconds = known_.interval_nanoseconds;
   if (known_.stop_phase != StopPhase::kRunning) {
     update.write_refusal = Status(ErrorCode::kUnavailable, kStopReason);
+  } else if (known_.pauses_writes) {
+    update.write_refusal = Status(ErrorCode::kUnavailable,
+                                  "a node is exiting, and commits will need the absent arbitrator");
   } else if (lag > settings_.max_durable_lag) {
     update.write_refusal = make_error(
         ErrorCode::kUnavailable,

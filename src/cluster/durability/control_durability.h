@@ -32,6 +32,8 @@ class ControlDurability final : public Actor {
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Starts a clean stop of the whole cluster. Any node may call it.
   void request_cluster_stop();
+  // Makes all groups refuse writes, until about a second after the last call.
+  void request_write_pause(TimePoint now);
 
   // Returns std::nullopt until the data directory has been read for all of the node's partitions.
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const {
@@ -110,6 +112,8 @@ class ControlDurability final : public Actor {
 
   std::uint32_t fenced_worker_count_ = 0;
   TimePoint exit_time_ = kNever;
+  TimePoint pause_request_deadline_ = TimePoint::min();  // Of this node's request.
+  TimePoint write_pause_deadline_ = TimePoint::min();    // Of the requests that it has received.
   bool is_exiting_ = false;
 
   DurableLagMeter lag_meter_;

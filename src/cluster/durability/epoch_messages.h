@@ -50,6 +50,7 @@ struct EpochAnnouncement {
   std::vector<std::pair<GroupId, Term>> covered_groups;
   std::vector<SlowGroup> slow_groups;
   std::int64_t interval_nanoseconds = 0;  // The leader's durability.epoch_interval.
+  bool pauses_writes = false;             // See EpochReport::requests_write_pause.
 };
 
 // Data node to leader.
@@ -65,6 +66,8 @@ struct EpochReport {
   StopPhase stop_phase = StopPhase::kRunning;
   bool is_fenced = false;           // No worker of the sender acknowledges any more commits.
   std::uint64_t backlog_limit = 0;  // See LogRateMeter.
+  // The sender exits, after which no epoch can close. So the last commits must be durable first.
+  bool requests_write_pause = false;
 
   friend bool operator==(const EpochReport&, const EpochReport&) = default;
 };

@@ -161,6 +161,9 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
         !has_heard_from_arbitrator(now)) {
       return std::nullopt;
     }
+    if (refusal.is_ok() && awaits_write_pause(now)) {
+      return std::nullopt;
+    }
     if (refusal.is_ok()) {
       membership_.get_intent().is_draining = true;
       last_live_epoch_ = get_last_possible_epoch();
@@ -182,6 +185,21 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   [[nodiscard]] Epoch get_last_possible_epoch() const {
     const Epoch announced = durability_->get_epochs().announced;
     return {announced.generation, announced.number + 1};
+  }
+
+  // Without this node and the arbitrator no epoch can close, so the commits of the open ones would
+  // stay in memory only. Only a forced drain gets here in that state.
+  bool awaits_write_pause(TimePoint now) {
+    if (membership_.get_peers().get_fault(kArbitratorId) < Fault::kUnreachable ||
+        !needs_arbitrator()) {
+      return false;
+    }
+    durability_->request_write_pause(now);
+    if (!pause_epoch_ && !durability_->get_epochs().write_refusal.is_ok()) {
+      pause_epoch_ = get_last_possible_epoch();
+    }
+    return (!pause_epoch_ || durability_->get_epochs().durable < *pause_epoch_) &&
+           now < start_time_ + settings_.get_quorum_timeout();
   }
 
   // The new witnesses of this node's group may lack the commits from before its departure, so the
@@ -338,6 +356,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     return std::nullopt;
   }
 
+  std::optional<Epoch> pause_epoch_;  // No write follows it.
   std::optional<Epoch> last_live_epoch_;
   TimePoint last_live_time_;
   std::optional<Epoch> last_epoch_;

@@ -1,0 +1,10 @@
+# OPS151: graceful stops lose acknowledged commits while the arbitrator is stopped
+
+- **Found by:** the tester of the operator's tools (a model).
+- **Symptom:** SIGTERM went to the arbitrator, node 1, node 3 and node 4, seconds apart. A recovery then discarded 6 to 20 acknowledged commits. If node 4 died instead, node 3 lacked 2 to 7.
+- **Cause:** once node 3 had left, every commit needed the arbitrator, so the open epochs never became durable.
+- **Fix:** such a node first asks the leader to make all groups refuse writes, and waits up to 1 s until the last epoch with a write is durable.
+- **Failed attempt:** exiting like a last replica, without leaving the view. The other primaries kept committing, and 3 of 3 runs lost 11 to 19 commits.
+- **Limit:** the node must know that the arbitrator is down, and the disks must sync within that second.
+- **Cost:** writes stop up to 1 s earlier than they would anyway.
+- **Test:** `test_graceful_stops_without_the_arbitrator_keep_commits`, which fails without the fix. Both of the tester's scripts pass.
