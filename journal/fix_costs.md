@@ -106,3 +106,16 @@ at 250,000 tx/s.
 | Stall of a rack's pause | 52, 50, 55 | 93, 84, 62 |
 
 The whole run took 4% more CPU time. Most of the added latency is that of HIST10.
+
+## 427abda and fe2e27d
+
+Three alternating runs by the same method, on a quiet host and without an error.
+
+| Milliseconds | 427abda | fe2e27d |
+|---|---|---|
+| Worst p99 of `telco` at 250,000 tx/s | 1.42, 1.30, 1.26 | 3.98, 3.66, 3.58 |
+| Worst p99 of `charging` at 250,000 tx/s | 1.88, 1.84, 1.98 | 6.02, 3.60, 5.86 |
+| Stall of a kill | 25, 24, 18 | 27, 32, 25 |
+| Stall of a 300 ms pause | 38, 37, 37 | 44, 41, 43 |
+
+The whole run took 6% more CPU time. `charging` missed 5 ms in two of the three runs.
