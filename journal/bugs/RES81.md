@@ -8,8 +8,10 @@
   reserves for a worker's large request. A gateway first asks with the old limit, and repeats the request if it can reserve memory for the larger reply.
 - **Tried in vain:** a limit of 80 MiB, taken from the free memory of the rows. Four clients that read 40 MB each made a node grow by 288 MiB,
   where `test_large_requests.py` allows 256.
+- **Regression:** the gateway also repeated reads above 32 MiB, and a tester (a model) measured a growth of up to 270 MiB in that test.
+  The home now counts the results that it discards, and its error asks for no repetition if they are too large anyway.
 - **Remaining:** larger reads, and writes and ranges above 18 MiB. 24 partitions of 18 MiB exceed a frame, a log record and a node's reserve.
   They need results that stream from the participants to the client, and that a write retains there.
 - **Cost:** a gateway sends such a read twice.
-- **Tests:** `test_results_below_the_limit_in_each_partition`, which fails without the fix. The case `excessive_key_result` now expects the new limit in its message.
+- **Tests:** `test_results_below_the_limit_in_each_partition`, which fails without the fix.
   `test_write_results_below_the_limit_in_each_partition` is expected to fail.

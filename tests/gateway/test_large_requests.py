@@ -83,7 +83,7 @@ CASES = {
     "large_range_result": ("SELECT * FROM document WHERE code < 8000", 8000),
     "excessive_range_result": ("SELECT * FROM document WHERE code >= 0", "exceed 18874368 bytes"),
     "excessive_key_result": (f"SELECT * FROM document WHERE id IN ({list_integers(20_000)})",
-                             "exceed 33554432 bytes"),
+                             "exceed 18874368 bytes"),
 }
 
 

@@ -15,6 +15,7 @@ void Attempt::clear() {
   pending_vote_count_ = 0;
   has_locking_steps_ = false;
   max_results_size_.reset();
+  discarded_results_size_ = 0;
   if (totals_.failure.is_set()) {
     totals_.failure.status = {};
   }
@@ -135,10 +136,19 @@ bool Attempt::record_vote(const Vote& vote) {
   if (totals_.results.size() + vote.results.size() <= max_results_size_.value_or(kMaxResultsSize)) {
     totals_.results.append(vote.results);
   } else {
-    totals_.failure = {max_results_size_ ? make_remote_results_error(*max_results_size_)
-                                         : make_total_size_error()};
+    discarded_results_size_ += vote.results.size();
+    totals_.failure = {describe_excessive_results()};
   }
   return true;
+}
+
+// A gateway repeats a request after make_remote_results_error, which is useless for larger results.
+Status Attempt::describe_excessive_results() const {
+  return max_results_size_ &&
+                 (*max_results_size_ > kMaxResultsSize ||
+                  totals_.results.size() + discarded_results_size_ <= kMaxRemoteResultsSize)
+             ? make_remote_results_error(*max_results_size_)
+             : make_total_size_error();
 }
 
 void Attempt::add_index_changes(ByteView changes) {

@@ -87,6 +87,7 @@ class Attempt {
   };
 
   void add_pending_vote();
+  [[nodiscard]] Status describe_excessive_results() const;
   void add_index_changes(ByteView changes);
 
   WorkerEnvironment& environment_;
@@ -97,6 +98,7 @@ class Attempt {
   bool has_locking_steps_ = false;
   Totals totals_;
   std::optional<std::uint32_t> max_results_size_;
+  std::size_t discarded_results_size_ = 0;  // Of the votes that exceeded that limit.
 };
 
 }  // namespace tessdb
