@@ -10,4 +10,5 @@
 - **Unavoidable:** the epoch in which the rack was cut off stays `durable`. Run 1: the other side was destroyed at that moment,
   and the epoch has acknowledged commits, which P1 keeps. Run 2: it went on to commit in the same epoch. The rack sees the same.
   A query of the transaction ID is exact in both.
-- **Test:** `test_declaration_that_continues_from_memory`, with the leader on either side.
+- **Test:** `test_declaration_that_continues_from_memory`, with the leader on either side. `test_durable_epochs_have_no_missing_rows`
+  shows the unavoidable part, and is expected to fail.

@@ -132,18 +132,26 @@ def insert_during_split(cluster, server, rows_per_write):
     return epochs
 
 
-def count_present_lost_epochs(start_cluster, rows_per_write):
-    cluster = start_cluster(node_count=4, partitionable=True)
+def fail_over_after_split(cluster, rows_per_write):
+    """Return the epochs of the rows that are present afterwards, and those of the missing rows."""
     cluster.wait_until_healthy()
     with open_gateway(cluster, thread_count=1) as server:
         server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
         with concurrent.futures.ThreadPoolExecutor(1) as executor:  # It changes its namespace.
             epochs = executor.submit(insert_during_split, cluster, server, rows_per_write).result()
         fail_over_to_second_rack(cluster)
-        present_epochs = {epochs[abs(int(row))]
-                          for row in server.run_psql("SELECT * FROM item").split()}
-        return sum(cluster.run_command("epoch", epoch).stdout == "lost\n"
-                   for epoch in present_epochs)
+        present_ids = {abs(int(row)) for row in server.run_psql("SELECT * FROM item").split()}
+    return ({epochs[row_id] for row_id in present_ids},
+            {epochs[row_id] for row_id in epochs.keys() - present_ids})
+
+
+def count_epochs(cluster, epochs, status):
+    return sum(cluster.run_command("epoch", epoch).stdout == f"{status}\n" for epoch in epochs)
+
+
+def count_present_lost_epochs(start_cluster, rows_per_write):
+    cluster = start_cluster(node_count=4, partitionable=True)
+    return count_epochs(cluster, fail_over_after_split(cluster, rows_per_write)[0], "lost")
 
 
 def test_rows_of_lost_epochs_are_absent(start_cluster):
