@@ -43,4 +43,8 @@ One run each on 59b02e9, in network namespaces, with TLS and a changed admin pas
 On 5e3ba50, with TLS on loopback and a changed admin password, these also lost no row: starting a whole group, putting a current data
 directory back, freeing a last replica's disk, raising the memory limit with a rolling restart, and starting a gateway with a new password.
 
-Not run: the row on the arbitrator that is missing after a power loss, and the procedure for clocks.
+On 740ca41, with TLS, a changed admin password and load, the tester of the operator's tools (a model) ran every row of "When the cluster waits" but
+"No node of some group runs", on 2 and on 4 nodes. It also replaced the certificate authority and the cluster key, changed the worker counts, and upgraded from each
+release. That found [OPS150](bugs/OPS150.md).
+
+Not run: the procedure for clocks, and the alerts on certificates, old prepares and connections.

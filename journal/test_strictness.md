@@ -4,13 +4,13 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 
 | State | IDs |
 |---|---|
-| Strict, as judged by a model that did not write them | TEST3, 5 to 8, 11 to 13, 15 to 19, 20, 22 to 26, 31, 33 and 34; TEST28 with RES16, and TEST29 with DOC7 |
-| Strict, without such a review | TEST2, 4, 10, 21 and 30 |
+| Strict, as judged by a model that did not write them | TEST3 to 8, 10 to 13, 15 to 26, 30, 31, 33 and 34; TEST28 with RES16, and TEST29 with DOC7 |
 | Not done | TEST9 |
 
 | Partly strict | Gap |
 |---|---|
 | TEST1 | With two absent replicas, an overflow excuses both |
+| TEST2 | It skips the takeover if the preceding write fails, and a group is offline or a process names a reason to wait |
 | TEST14 | Within 1 s of a heal, its client waits 1 s. It also waits for a group that went offline during the outage |
 | TEST27 | The memory of a large request is a reserve, not a counter (RES40) |
 | TEST32 | The signals are a loop at real-time priority |
@@ -39,4 +39,5 @@ A model listed 34 tests and checkers of 0.3.0 that hide a bug or can fail at ran
 | `check_recovery_cause` | Permits a recovery to the view's `last_kept_epoch` | Only after a declaration. The monitor does not check that epoch; the scenarios check their last commit |
 | Two tests of declarations that roll back | Delete the witness files, which now prevent that loss (MEMB150) | Kept, with the same assertions |
 | `EmptyPeerEndsTheWait...` | Restarts all peers instead of one | Kept |
-| `test_hot_row_validation.py` | The gateways and sysbench no longer share the two cores of the cluster (TEST42) | Release 0.3.0 still fails it. Not yet reviewed independently |
+| `test_hot_row_validation.py` | The gateways and sysbench no longer share the two cores of the cluster (TEST42) | Kept. It is more lenient with more than two cores, but release 0.3.0 still fails it, also in a run by another model |
+| `test_node_restarts_during_a_declaration` | Waited 120 s for service, instead of asserting it at once | It waits 5 s, because the command returns before the restore |
