@@ -1,5 +1,6 @@
 """Acknowledged writes survive while all nodes of a group are down."""
 
+import concurrent.futures
 import ctypes
 import os
 import select
@@ -9,6 +10,7 @@ import time
 import pytest
 
 from fault.client_shell import ClientShell, CounterWriter
+from fault.test_saturated_link import enter_router_namespace
 from harness.cluster import ARBITRATOR
 from harness.programs import prevent_preemption
 from harness.waiting import wait_until
@@ -180,6 +182,29 @@ def test_graceful_stops_without_the_arbitrator_keep_commits(start_cluster):
     cluster.start_nodes(ARBITRATOR, 1, 3, 4)
     stored_value = int(client.wait_until_ok("read", "balance", writer.key).values[0])
     assert stored_value >= writer.list_acknowledged(0)[-1][0]
+
+
+def test_graceful_stop_behind_a_broken_link_to_the_arbitrator_refuses_no_write(start_cluster):
+    cluster = start_cluster(partitionable=True)
+    cluster.wait_until_healthy()
+    terminate_process(cluster, 1)
+    status = cluster.wait_for_status(lambda status: status["leader"] in (2, 3, 4), "a new leader")
+    node_id = 4 if status["leader"] == 3 else 3
+
+    def write_during_stop():
+        enter_router_namespace(cluster)
+        client = ClientShell(cluster)
+        client.wait_until_ok("create", "balance")
+        writer = CounterWriter(client, "balance", client.find_key(0), timeout_ms=100)
+        cluster.network.split([ARBITRATOR], [node_id])
+        time.sleep(2)
+        cluster.send_signal(signal.SIGTERM, node_id)
+        time.sleep(2)
+        writer.stop()
+        return [reply.message for _, reply in writer.writes if "is exiting" in reply.message]
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:  # It changes its namespace.
+        assert executor.submit(write_during_stop).result() == []
 
 
 def test_declaration_recovers_the_disk_of_a_node_that_left_after_the_arbitrator(start_cluster):

@@ -191,7 +191,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   // stay in memory only. Only a forced drain gets here in that state.
   bool awaits_write_pause(TimePoint now) {
     if (membership_.get_peers().get_fault(kArbitratorId) < Fault::kUnreachable ||
-        !needs_arbitrator()) {
+        !needs_arbitrator() || does_leader_reach_arbitrator(now)) {
       return false;
     }
     durability_->request_write_pause(now);
@@ -200,6 +200,17 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     }
     return (!pause_epoch_ || durability_->get_epochs().durable < *pause_epoch_) &&
            now < start_time_ + settings_.get_quorum_timeout();
+  }
+
+  // The leader probes every process, so its report tells a broken link from a stopped arbitrator.
+  [[nodiscard]] bool does_leader_reach_arbitrator(TimePoint now) const {
+    const NodeId leader = membership_.get_view()->leader;
+    const PeerTable::Peer& peer = membership_.get_peers().get_peer(leader);
+    return leader != context_.self.node && peer.reported_at >= now - settings_.control_timeout &&
+           peer.report.is_proposer &&
+           std::ranges::none_of(peer.report.suspicions, [](const Suspicion& suspicion) {
+             return suspicion.suspect.node == kArbitratorId;
+           });
   }
 
   // The new witnesses of this node's group may lack the commits from before its departure, so the
