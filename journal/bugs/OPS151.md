@@ -8,6 +8,6 @@
 - **Limit:** the node must know that the arbitrator is down, and the disks must sync within that second.
 - **Regression,** found by the tester of the fix (a model): a node whose link to a running arbitrator was broken paused all writes too, for as long as it
   waited for a scan. It now pauses them only if the leader does not reach the arbitrator either
-  (`test_graceful_stop_behind_a_broken_link_to_the_arbitrator_refuses_no_write`). The leader itself still trusts its own link.
+  (`test_graceful_stop_behind_a_broken_link_to_the_arbitrator_refuses_no_write`). The leader itself still trusts its own link; that case is expected to fail.
 - **Cost:** writes stop up to 1 s earlier than they would anyway, or up to `command_timeout` if the node waits for a scan.
 - **Test:** `test_graceful_stops_without_the_arbitrator_keep_commits`, which fails without the fix. Both of the tester's scripts pass.

@@ -184,12 +184,17 @@ def test_graceful_stops_without_the_arbitrator_keep_commits(start_cluster):
     assert stored_value >= writer.list_acknowledged(0)[-1][0]
 
 
-def test_graceful_stop_behind_a_broken_link_to_the_arbitrator_refuses_no_write(start_cluster):
+@pytest.mark.parametrize("is_leader", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="OPS151: the leader trusts its own link", raises=AssertionError))])
+def test_graceful_stop_behind_a_broken_link_to_the_arbitrator_refuses_no_write(start_cluster,
+                                                                               is_leader):
     cluster = start_cluster(partitionable=True)
     cluster.wait_until_healthy()
-    terminate_process(cluster, 1)
-    status = cluster.wait_for_status(lambda status: status["leader"] in (2, 3, 4), "a new leader")
-    node_id = 4 if status["leader"] == 3 else 3
+    leader = cluster.wait_for_status(lambda status: status["leader"], "a leader")["leader"]
+    # The other node of the leader's group, or a node of the other group, stops first.
+    peer, *other_group = (3 - leader, 3, 4) if leader <= 2 else (7 - leader, 1, 2)
+    terminate_process(cluster, other_group[0] if is_leader else peer)
+    node_id = leader if is_leader else other_group[0]
 
     def write_during_stop():
         enter_router_namespace(cluster)
