@@ -7,5 +7,9 @@
   up to the record that closes that epoch. Those are valid in both generations. Files from before a declaration that skipped generations are not used.
 - **Limits:** writes stop until that recovery, which starts when node 1 runs with an empty disk or is declared stopped. A witness that missed a change of primary in the last epoch
   before the first recovery can hold another end of that epoch, and no primary is left to compare it with.
+- **Still open:** the tester of this fix (a model) saw `status` advise a backup in three more cases. They have no test, and no fix was attempted. The causes are from reading the code only.
+  - The arbitrator of two nodes restarts before the second recovery. Its empty tail of the new generation starts its log, so `Witness::send_piece_before_restart` refuses.
+  - A witness with uncommitted records of a deposed primary answers first, even if the primary changed seconds before the stop. It reports its archive's end as `commit_lsn`, so the right log then fails the position check.
+  - The restore follows a power loss instead of `cluster stop` (4 of 4 runs).
 - **Cost:** such a fetch takes one round trip for each piece.
 - **Test:** `AbsentNodeReplacesPeersThatAreErasedAsTheyRestore`. The tester's script fails without the fix, and passes with it.
