@@ -7,3 +7,6 @@
   unique keys before its other dependencies, or a buffered insert would lack the erasure that frees its value.
 - **Remaining:** such an assignment still fails for a buffered write's duplicate, as in 0.3.0, so ENG2 remains for it.
 - **Test:** `OptimisticTest.ReadsAndWritesRowsDuringASwapOfUniqueValues` and `StatementSeesTheErasureThatFreesABufferedUniqueValue`.
+- **Still open,** a regression of bec274c that a tester (a model) found: with the rows (0, 10) and (1, 11), an optimistic transaction sets the unique column of row 0 to 99,
+  of row 1 to 10, and of row 0 to 10. The third `execute` succeeds, and the commit fails with `kDuplicateKey` for the second. Nothing wrong is stored, and SQL is not affected.
+  By the code, row 0 equals its stored image, so it has no index change. It has no test, and no fix was attempted.
