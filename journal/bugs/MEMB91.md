@@ -15,7 +15,7 @@
   The logs of such a run show that all 12 nodes refused after 1.0 s. The rest was the time of two consecutive `status` commands, which [MEMB200](MEMB200.md) shortens.
   The harness now also takes the refusal from the status that shows the failover.
 - **Still open:** with both changes that test passed 3 of 11 runs on 2 cores of a host with 4 to 6 runnable threads for each core. Five measured 3.2 to 4.4 s;
-  in the two whose logs were read, the nodes had refused after about 1 s. In three, `cluster init` did not finish within 60 s, because handshakes timed out. It has not been run on 2 idle cores.
+  in the two whose logs were read, the nodes had refused after about 1 s. In three, `cluster init` did not finish within 60 s, because handshakes timed out. It passed its one run on 2 cores without other work.
 - **Failed attempt:** fixed limits of 300 ms, and 2 s for an answered handshake. After 38 s and 6,500 connections, no node had returned.
 - **Cost:** a path that acknowledges data but drops it, as a faulty proxy can, is reset later while handshakes are slow.
   A handshake whose answer a partition has just cut off is repeated up to 1 s later.
