@@ -3,8 +3,9 @@
  * step. Each node installs views late and may skip some, so a deposed primary keeps running.
  *
  * Nodes 0 and 1 replicate the partition, and node 2 or node 3 is the witness. Any suspicion may be
- * wrong. A replica may restart with any committed prefix of its log. A log is the sequence of the
- * terms of its records. witness_log.pml covers the records that a witness does not hold.
+ * wrong. A replica may restart with any committed prefix of its log, or exit in order and leave the
+ * end of its log for a successor. A log is the sequence of the terms of its records. witness_log.pml
+ * covers the records that a witness does not hold.
  *
  * The property (P1, P4 and P5): a primary that confirms a batch held every record that was
  * acknowledged before it sent that batch.
@@ -17,6 +18,9 @@
  * variant SUSPENDS_PROMOTING_NODE_AS_COMPLETE: a node that is being promoted gets a new suspension term.
  * variant EARLY_END_OF_PROMOTION: a view ends the promotion before the term has started.
  * variant STALE_READINESS: a learner that was ready in an earlier term is admitted.
+ * variant ACKNOWLEDGES_AFTER_EXIT: a replica still acknowledges after it has recorded its log's end.
+ * variant NO_END_CHECK: a successor whose log is shorter than that replaces its predecessor.
+ * variant NO_INCARNATION_CHECK: the record of an earlier process counts for the listed one.
  */
 
 #define CLUSTER_SIZE 4
@@ -64,6 +68,11 @@ bool is_batch_stale[2];
 byte first_term[2];
 byte replaced;
 bool has_restarted;
+/* The replica whose listed process has exited, and whose successor has the whole log. */
+byte exited;
+bool has_exited; /* Such a run has one term less, which bounds the search. */
+/* The log at that exit, plus 1. */
+byte exit_record[2];
 byte started_term;
 byte ready_term;
 
@@ -120,6 +129,7 @@ inline promote_replica(replica) {
 inline change_view() {
   witness_of[term + 1] = witness_of[term];
   if
+  :: is_in(exited, node) -> exited = 0
   :: node < 2 && live == 3 ->
     remove_replica(node);
     primary = peer_of(node);
@@ -128,7 +138,8 @@ inline change_view() {
     live = 3;
     suspension_term[node] = 0;
     witness_of[term + 1] = NO_WITNESS
-  :: node < 2 && live != 3 && (!is_in(live, node) || is_in(replaced, node)) -> promote_replica(node)
+  :: node < 2 && live != 3 && !is_in(exited, node) && (!is_in(live, node) || is_in(replaced, node)) ->
+    promote_replica(node)
   :: node == primary && is_promoting && has_term_started -> is_promoting = false
   :: node >= 2 && live != 3 && witness_of[term] != node -> witness_of[term + 1] = node
   :: else ->
@@ -149,7 +160,7 @@ inline install_view() {
   installed_term[node] = term;
   if
   :: node < 2 ->
-    required[node] = (node == primary && !is_in(replaced, node) -> ack_set : 0);
+    required[node] = (node == primary && !is_in(replaced | exited, node) -> ack_set : 0);
     must_fetch[node] = required[node] != 0 && is_promoting;
     installed_suspension_term[node] = (must_fetch[node] -> suspension_term[node] : 0);
     confirmed_by[node] = 0;
@@ -175,10 +186,44 @@ inline restart_replica() {
 #endif
 }
 
+#ifdef NO_END_CHECK
+#define has_inherited_log true
+#else
+#define has_inherited_log (logs[node] == exit_record[node] - 1)
+#endif
+
+/* The disk may lack any suffix of the log. A successor has no role until a view lists it. */
+inline start_successor() {
+  select(index : 0 .. MAX_LSN);
+  logs[node] = prefix_of(exit_record[node] - 1, index);
+  if
+  :: has_inherited_log ->
+    has_restarted = true;
+    exited = bit_of(node);
+    first_term[node] = term + 1;
+    ready_term = (is_in(live, node) -> ready_term : 0);
+    required[node] = 0;
+    confirmed_by[node] = 0;
+    must_fetch[node] = false
+  :: else -> restart_replica()
+  fi;
+#ifndef NO_INCARNATION_CHECK
+  exit_record[node] = 0
+#endif
+}
+
+inline exit_replica() {
+  has_exited = true;
+  exit_record[node] = logs[node] + 1;
+#ifndef ACKNOWLEDGES_AFTER_EXIT
+  start_successor()
+#endif
+}
+
 #define is_serving(node) (node < 2 && required[node] != 0 && !must_fetch[node])
 #define has_own_record(node) (last_term(logs[node]) == installed_term[node])
 #define can_send(follower) \
-  (is_serving(node) && installed_term[follower] == installed_term[node] && \
+  (is_serving(node) && installed_term[follower] == installed_term[node] && !is_in(exited, follower) && \
    (follower >= 2 -> is_in(required[node], follower) : installed_term[node] >= first_term[follower % 2]))
 
 inline start_batch() {
@@ -236,13 +281,13 @@ inline finish_promotion() {
 }
 
 #define can_fetch(witness) \
-  (node < 2 && (must_fetch[node % 2] || !is_in(live, node)) && !is_serving(node) && \
+  (node < 2 && (must_fetch[node % 2] || !is_in(live, node)) && !is_serving(node) && !is_in(exited, node) && \
    has_answered(witness) && witness_of[installed_term[node]] != NO_WITNESS && is_more_recent(witness))
 
 active [CLUSTER_SIZE] proctype run_node() {
   byte node = _pid;
   do
-  :: atomic { term < MAX_TERM -> change_view() }
+  :: atomic { term < MAX_TERM - has_exited -> change_view() }
   :: atomic {
       if
       :: installed_term[node] < term && (node < 2 || is_in(holders, node)) -> install_view()
@@ -257,6 +302,8 @@ active [CLUSTER_SIZE] proctype run_node() {
       :: can_fetch(3) -> copy_record(3, node)
       :: node < 2 && must_fetch[node] -> finish_promotion()
       :: node < 2 && !has_restarted -> restart_replica()
+      :: node < 2 && !has_restarted && !has_exited && term < MAX_TERM - 1 -> exit_replica()
+      :: node < 2 && exit_record[node] != 0 && exited == 0 -> start_successor()
       :: else
       fi;
       /* A primary must hold all acknowledged records, even if its log has no room for a batch. */
