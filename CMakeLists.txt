@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tessdb VERSION 0.4.0 LANGUAGES C CXX)
+project(tessdb VERSION 0.5.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -9,7 +9,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 # In a unity build, GCC mistakes each source file for a header.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 # Objects do not depend on the location of the source tree, so clones share a compiler cache.
-add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
+# ccache passes include directories as paths relative to build/PRESET.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/= -fmacro-prefix-map=../../=)
 
 # The installed shared library links the same objects as the program, with the same inlining.
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)

@@ -13,9 +13,11 @@ from pathlib import Path
 
 from harness.bench import load_workload, verify_database
 from harness.cluster import Cluster, ClusterOptions, open_cluster
+from harness.network import Network
 from harness.programs import BUILD_DIRECTORY, CommandError, Json, sum_resident_bytes
 
 CORE_COUNT = len(os.sched_getaffinity(0))
+REFERENCE_NODE_COUNT = 6 * min(max(CORE_COUNT // 8, 1), 4)
 ALLOCATOR_DECAY_SECONDS = 1.2  # A node returns freed buffers to the kernel within this time.
 
 
@@ -30,10 +32,10 @@ def create_base_parser(script_name: str, description: str | None) -> argparse.Ar
     return parser
 
 
-def create_parser(script_name: str, description: str | None) -> argparse.ArgumentParser:
+def create_parser(script_name: str, description: str | None,
+                  node_count: int = REFERENCE_NODE_COUNT) -> argparse.ArgumentParser:
     """Return a parser whose defaults are the reference setup, scaled down below 32 cores."""
     parser = create_base_parser(script_name, description)
-    node_count = 6 * min(max(CORE_COUNT // 8, 1), 4)
     parser.add_argument("--nodes", type=int, default=node_count, help="server processes")
     parser.add_argument("--subscribers", type=int, default=2_000_000 * node_count // 24,
                         help="subscribers to load")
@@ -76,12 +78,14 @@ def open_directory(options: argparse.Namespace) -> Iterator[Path]:
 @contextlib.contextmanager
 def open_loaded_cluster(options: argparse.Namespace,
                         partitionable: bool = False,
-                        spare_node_count: int = 0) -> Iterator[Cluster]:
+                        spare_node_count: int = 0,
+                        network: Network | None = None) -> Iterator[Cluster]:
     """Yield a cluster with the workload's tables, and verify them afterwards."""
     # The reference setup has no TLS, which the addresses of network namespaces would require.
-    settings = ({"security.tls": False} if partitionable else {}) | dict(options.settings)
+    settings = ({"security.tls": False} if partitionable or network else {}) | dict(
+        options.settings)
     cluster_options = ClusterOptions(options.nodes, options.replicas, options.workers, settings,
-                                     partitionable, spare_node_count)
+                                     partitionable, spare_node_count, network=network)
     with (open_directory(options) as directory,
           open_cluster(directory / "cluster", cluster_options) as cluster):
         pids = [cluster.get_pid(node_id) for node_id in cluster.node_ids]

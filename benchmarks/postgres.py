@@ -23,7 +23,6 @@ def open_tessdb_system(options: argparse.Namespace) -> Iterator[SqlServer]:
     with (open_directory(options) as directory,
           open_cluster(directory / "cluster", ClusterOptions(node_count=options.nodes)) as cluster,
           open_gateway(cluster, options.gateway_threads) as gateway):
-        gateway.create_pgbench_tables(options.scale)
         yield gateway
 
 
@@ -35,16 +34,14 @@ def open_postgres_system(options: argparse.Namespace) -> Iterator[SqlServer]:
           open_postgres(settings, primary)):
         wait_until(lambda: primary.run_psql("SELECT sync_state FROM pg_stat_replication") == "sync",
                    "a synchronous standby")
-        primary.create_pgbench_tables(options.scale)
-        primary.run_psql("VACUUM ANALYZE")
         yield primary
 
 
-def parse_options() -> argparse.Namespace:
+def parse_options(program: str, description: str | None, client_count: int) -> argparse.Namespace:
     quarter_of_cores = max(1, CORE_COUNT // 4)
-    parser = argparse.ArgumentParser("scripts/benchmark_postgres.sh", description=__doc__)
+    parser = argparse.ArgumentParser(program, description=description)
     parser.set_defaults(dir=BUILD_DIRECTORY.parent, keep_logs=False)
-    defaults = {"scale": 10, "clients": 128, "duration": 30, "runs": 3, "nodes": 4,
+    defaults = {"scale": 10, "clients": client_count, "duration": 30, "runs": 3, "nodes": 4,
                 "gateway-threads": quarter_of_cores, "pgbench-threads": quarter_of_cores}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
@@ -75,12 +72,14 @@ def measure_rate(server: SqlServer, script: str, options: argparse.Namespace) ->
 
 
 def main() -> None:
-    options = parse_options()
+    options = parse_options("scripts/benchmark_postgres.sh", __doc__, client_count=128)
     systems = {"tessdb": open_tessdb_system, "PostgreSQL": open_postgres_system}
     rates: dict[tuple[str, str], list[float]] = {}
     for run_number in range(1, options.runs + 1):
         for name, open_system in systems.items():
             with open_system(options) as server:
+                server.create_pgbench_tables(options.scale)
+                server.run_psql("VACUUM ANALYZE")
                 for script in SCRIPTS:
                     rate = measure_rate(server, script, options)
                     rates.setdefault((name, script), []).append(rate)

@@ -1,4 +1,4 @@
-"""Measures the telco workload and queries of 100 keys through a gateway, with pgbench."""
+"""Measures the telco and charging workloads and queries of 100 keys on a gateway, by pgbench."""
 
 import argparse
 import base64
@@ -13,11 +13,18 @@ from harness.cluster import ClusterOptions, open_cluster
 from harness.sql_servers import SqlServer, open_gateway
 
 FILES = Path(__file__).parent / "sql_files"
+SCRIPTS = ("telco", "telco_calls", "charging_calls")
 INITIAL_BALANCE = 10**9
 PROFILE_SIZE = 1900
 LOAD_BATCH_SIZE = 2000
 KEY_COUNT = 100
 SAMPLING_RATE = 0.1
+# 1% of the devices share ten accounts, and a tenth forward their calls.
+CHARGING_LOAD = """
+INSERT INTO account SELECT n, 1000000000 FROM generate_series({first}, {last}) n;
+INSERT INTO device SELECT n, '+49' || n, CASE WHEN n % 100 = 7 THEN n / 100 % 10 ELSE n END, 1,
+  CASE WHEN n % 10 = 0 THEN '+49' || n + 1 END, repeat('p', 200)
+FROM generate_series({first}, {last}) n;"""
 WARM_UP_SECONDS = 3  # pgbench schedules transactions while its clients still log in.
 
 
@@ -29,7 +36,9 @@ def parse_options() -> argparse.Namespace:
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=name.replace("-", " "))
     parser.add_argument("--rates", type=parse_rates, default=[100_000, 150_000, 200_000, 250_000],
-                        help="offered telco rates")
+                        help="offered rates")
+    parser.add_argument("--scripts", nargs="+", default=SCRIPTS, choices=SCRIPTS,
+                        help="the mixes, of statements or of function calls")
     return parser.parse_args()
 
 
@@ -44,9 +53,16 @@ def load_subscribers(server: SqlServer, count: int) -> None:
         server.run_psql("COPY subscriber (imsi, msisdn, profile) FROM STDIN",
                         input="".join(records))
 
-    server.run_psql(rf"\i {FILES}/schema.sql")
+    server.run_psql(rf"\i {FILES}/schema.sql", rf"\i {FILES}/telco_functions.sql")
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
         list(pool.map(load_range, range(0, count, LOAD_BATCH_SIZE)))
+
+
+def load_devices(server: SqlServer, count: int) -> None:
+    batch_size = 100_000
+    server.run_psql(rf"\i {FILES}/charging_functions.sql", "INSERT INTO tariff VALUES (1, 1, 2)")
+    for first in range(0, count, batch_size):
+        server.run_psql(CHARGING_LOAD.format(first=first, last=min(first + batch_size, count) - 1))
 
 
 def run_script(server: SqlServer, script: Path, options: argparse.Namespace,
@@ -60,25 +76,25 @@ def run_script(server: SqlServer, script: Path, options: argparse.Namespace,
     return report["rate"]
 
 
-def measure_telco(server: SqlServer, rate: int, directory: Path,
-                  options: argparse.Namespace) -> None:
+def measure_mix(server: SqlServer, name: str, rate: int, directory: Path,
+                options: argparse.Namespace) -> None:
     """pgbench schedules Poisson arrivals, and measures each latency from the scheduled time."""
-    first_session = rate * 10**6
+    first_session = (rate + SCRIPTS.index(name)) * 10**6
     run_script(
-        server, FILES / "telco.sql", options, f"--rate={rate}", f"--client={options.clients}",
+        server, FILES / f"{name}.sql", options, f"--rate={rate}", f"--client={options.clients}",
         f"--define=reserved_count={first_session}", f"--define=settled_count={first_session}",
-        f"--define=new_profile={generate_profile()}", "--log",
-        f"--sampling-rate={SAMPLING_RATE}", f"--log-prefix={directory}/latency_{rate}")
+        f"--define=new_profile={generate_profile()}", "--define=sequence=0", "--log",
+        f"--sampling-rate={SAMPLING_RATE}", f"--log-prefix={directory}/{name}_{rate}")
     # The fields are the client, a number, the latency in microseconds, the script and the end time.
     records = [[int(field) for field in line.split()[:5]]
-               for path in directory.glob(f"latency_{rate}.*")
+               for path in directory.glob(f"{name}_{rate}.*")
                for line in path.read_text().splitlines()]
     end_times = range(min(record[4] for record in records) + WARM_UP_SECONDS,
                       max(record[4] for record in records))
     latencies = [record[2] / 1000 for record in records if record[4] in end_times]
     completed_rate = len(latencies) / SAMPLING_RATE / len(end_times)
     percentiles = statistics.quantiles(latencies, n=100)
-    print(f"telco at {rate:,} tx/s: completed {completed_rate:,.0f} tx/s, "
+    print(f"{name} at {rate:,} tx/s: completed {completed_rate:,.0f} tx/s, "
           f"p50 {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms", flush=True)
 
 
@@ -112,8 +128,10 @@ def main() -> None:
           open_cluster(directory / "cluster", ClusterOptions(node_count=options.nodes)) as cluster,
           open_gateway(cluster, options.gateway_threads) as server):
         load_subscribers(server, options.subscribers)
-        for rate in options.rates:
-            measure_telco(server, rate, directory, options)
+        load_devices(server, options.subscribers)
+        for name in options.scripts:
+            for rate in options.rates:
+                measure_mix(server, name, rate, directory, options)
         check_money(server, options.subscribers)
         measure_key_lists(server, directory, options)
 

@@ -2,10 +2,11 @@
 #   tessdb_NAME   static library of every source that is not listed below
 #   NAME_test     one GoogleTest program of all *_test.cpp files
 #   one program for each *_benchmark.cpp and each *_fuzz.cpp file
-# main.cpp is left to the caller. LONG_TESTS marks tests that run long and start no thread: CTest
-# does not run them under TSan. For TEST_SHARDS and SLOWEST_TESTS, see tessdb_add_sharded_test.
+# main.cpp is left to the caller. For TEST_SHARDS and SLOWEST_TESTS, see tessdb_add_sharded_test.
+# SIMULATED_TESTS gives the tests the label `simulation`: they start no thread and read no clock,
+# so they can run at any speed.
 function(tessdb_add_component name)
-  cmake_parse_arguments(ARG "LONG_TESTS" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS;SLOWEST_TESTS" ${ARGN})
+  cmake_parse_arguments(ARG "SIMULATED_TESTS" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS;SLOWEST_TESTS" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   foreach(kind test benchmark fuzz)
     set(${kind}_sources ${sources})
@@ -25,8 +26,12 @@ function(tessdb_add_component name)
     target_link_libraries(${name}_test PRIVATE tessdb_${name} ${ARG_TEST_DEPENDS} GTest::gmock_main)
     if(NOT ARG_TEST_SHARDS)
       add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-    elseif(NOT (ARG_LONG_TESTS AND CMAKE_CXX_FLAGS MATCHES "-fsanitize=thread"))
+    else()
       tessdb_add_sharded_test(${name}_test ${ARG_TEST_SHARDS} ${ARG_SLOWEST_TESTS})
+    endif()
+    if(ARG_SIMULATED_TESTS)
+      get_directory_property(tests TESTS)
+      set_tests_properties(${tests} PROPERTIES LABELS simulation)
     endif()
   endif()
   if(TESSDB_BUILD_TESTS)
@@ -38,9 +43,9 @@ function(tessdb_add_component name)
   endif()
 endfunction()
 
-# Defines `shard_count` tests, each of which runs a share of the GoogleTest program `program`. An odd
-# count spreads the larger parameter. Each further argument is a GoogleTest pattern whose tests leave
-# the shards and form a test of their own. CTest starts those first, and then the shards.
+# Defines `shard_count` tests, each of which runs a share of the GoogleTest program `program`. Shards
+# take tests in turn, so with an even count, the odd shards hold every second test. Each further argument
+# is a GoogleTest pattern whose tests leave the shards and form a test of their own, which starts first.
 function(tessdb_add_sharded_test program shard_count)
   foreach(pattern IN LISTS ARGN)
     string(REGEX REPLACE "[*./]" "" suffix ${pattern})

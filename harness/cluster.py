@@ -18,6 +18,21 @@ from harness.waiting import wait_until
 
 ARBITRATOR = 0  # The arbitrator's ID wherever a node ID is expected.
 
+# For a test whose result depends on the first view: a starved process or a slow disk of a busy host
+# changes no view, and causes no refusal.
+STABLE_VIEW_SETTINGS = {
+    **{f"membership.{name}_timeout": "60s" for name in ("min_suspicion", "exclusion", "slow_node")},
+    "durability.max_durable_lag": "60s", "durability.disk_timeout": "60s"}
+
+
+def list_shared_memory(data_directory: Path) -> list[Path]:
+    """Return the files in /dev/shm that belong to `data_directory`, if it exists."""
+    try:
+        directory = data_directory.stat()
+    except OSError:
+        return []
+    return list(Path("/dev/shm").glob(f"tessdb-{directory.st_dev}-{directory.st_ino}.*"))
+
 
 def parse_epoch(text: str) -> tuple[int, int]:
     """Return the generation and the number."""
@@ -35,6 +50,9 @@ class ClusterOptions:
     spare_node_count: int = 0  # Node IDs for add_nodes.
     spare_worker_count: int = 0  # By how much worker_counts may exceed worker_count.
     wait_timeout_seconds: float = 120  # Of each wait for a status or for durable epochs.
+    # Otherwise a data node restarts as in a new container, without its files in /dev/shm.
+    keeps_shared_memory: bool = False
+    network: Network | None = None  # Replaces the one that `partitionable` selects.
 
 
 class Cluster:
@@ -50,8 +68,8 @@ class Cluster:
         self.node_ids = list(self.group_ids)  # Those in the configuration file.
         self.worker_counts: dict[int, int] = {}  # By node ID; the others have the default.
         all_ids = range(options.node_count + options.spare_node_count + 1)
-        self.network = (NamespaceNetwork([*all_ids, *CLIENT_HOSTS])
-                        if options.partitionable else Network())
+        self.network = options.network or (NamespaceNetwork([*all_ids, *CLIENT_HOSTS])
+                                           if options.partitionable else Network())
         cleanup.callback(self.network.close)
         self._ports_per_process = options.worker_count + options.spare_worker_count + 2
         self._base_port = cleanup.enter_context(
@@ -59,6 +77,8 @@ class Cluster:
         self.programs: dict[int, Path] = {}  # By node ID; the others run TESSDB.
         self.power_cut_count = 0  # Incremented by PowerControl.
         self._processes: dict[int, subprocess.Popen[str]] = {}
+        self._ended_process_files: set[Path] = set()  # A test may move their data directory.
+        cleanup.callback(self._remove_ended_process_files)
         cleanup.callback(self.erase_disks, *all_ids)
 
     @property
@@ -143,6 +163,8 @@ class Cluster:
     def start_nodes(self, *node_ids: int) -> None:
         """Start the processes without waiting for them."""
         for node_id in node_ids:
+            if node_id != ARBITRATOR and not self.options.keeps_shared_memory:
+                self.erase_shared_memory(node_id)
             role = ["arbitrator"] if node_id == ARBITRATOR else ["node", "--node", str(node_id)]
             command = self.make_command(*role, host=node_id,
                                         program=self.programs.get(node_id, TESSDB))
@@ -163,7 +185,9 @@ class Cluster:
 
     def wait_for_exit(self, node_id: int) -> int:
         """Return the exit code of a process that is expected to exit."""
-        return self._processes.pop(node_id).wait(timeout=120)
+        exit_code = self._processes.pop(node_id).wait(timeout=120)
+        self._ended_process_files.update(self.list_shared_memory(node_id))
+        return exit_code
 
     def kill_nodes(self, *node_ids: int) -> None:
         self.check_processes()
@@ -176,12 +200,18 @@ class Cluster:
         self.send_signal(signal.SIGSTOP, *node_ids)
         self.kill_nodes(*node_ids)
 
+    def list_shared_memory(self, node_id: int) -> list[Path]:
+        """Return the files in /dev/shm that belong to the current data directory of the node."""
+        return list_shared_memory(self.get_data_directory(node_id))
+
     def erase_shared_memory(self, node_id: int) -> None:
         """Remove the files of a stopped process that a restart of its host would remove."""
-        with contextlib.suppress(FileNotFoundError):
-            directory = self.get_data_directory(node_id).stat()
-            for path in Path("/dev/shm").glob(f"tessdb-{directory.st_dev}-{directory.st_ino}.*"):
-                path.unlink()
+        for path in self.list_shared_memory(node_id):
+            path.unlink(missing_ok=True)
+
+    def _remove_ended_process_files(self) -> None:
+        for path in self._ended_process_files:
+            path.unlink(missing_ok=True)
 
     def erase_disks(self, *node_ids: int) -> None:
         for node_id in node_ids:

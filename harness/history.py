@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import re
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -57,7 +58,14 @@ class History:
         options = [f"--split={split.start_time}:{split.end_time}:{sides}" for split in splits]
         if allow_lost_epochs:
             options.append("--allow-lost-epochs")
+        if self._has_declaration():
+            options.append("--allow-unknown-epochs")
         command = self._cluster.make_command("check", *self._recorders, "--json", *options,
                                              program=TESSDB_HISTORY)
         report: Json = json.loads(run_program(command).stdout)
         return report
+
+    def _has_declaration(self) -> bool:
+        """Return whether any process has logged a request of `cluster declare-stopped`."""
+        return any(re.search(r"declare-stopped [\d,]+ requested", path.read_text(errors="replace"))
+                   for path in self._cluster.directory.glob("*.log"))

@@ -4,9 +4,10 @@ import functools
 import itertools
 import os
 import subprocess
+import sys
 from collections.abc import Iterable, Sequence
 
-from harness.programs import run_program
+from harness.programs import PROJECT_DIRECTORY, run_program
 
 Host = int | str  # A node ID, 0 for the arbitrator, or one of CLIENT_HOSTS.
 CLIENT_HOSTS = ("client_a", "client_b")
@@ -33,6 +34,10 @@ class Network:
         """Drop a random share of the packets from and to `host`, until heal is called."""
         raise ValueError("dropping packets requires a cluster with partitionable=True")
 
+    def delay_packets(self, host: Host, milliseconds: float) -> None:
+        """Delay each packet that `host` sends, until another call for that host."""
+        raise ValueError("delaying packets requires a cluster with partitionable=True")
+
     def split(self, *sides: Sequence[Host], rejects: bool = False) -> None:
         """Separate `sides`. A host that is on no side reaches all hosts."""
         self.block_links((link for senders, receivers in itertools.permutations(sides, 2)
@@ -56,8 +61,10 @@ class NamespaceNetwork(Network):
     The namespaces have no link to the machine's own network, and end with their processes.
     """
 
-    def __init__(self, hosts: Sequence[Host]):
+    def __init__(self, hosts: Sequence[Host], mtu: int = 1500):
+        self._mtu = mtu
         self._indexes = {host: index for index, host in enumerate(hosts)}
+        self._delay_lines: dict[Host, subprocess.Popen[str]] = {}
         self._holders = {host: self._create_namespace() for host in (None, *hosts)}
         self._run_on_host(None, ["tee", "/proc/sys/net/ipv4/ip_forward"], "1")
         self._run_on_host(None, ["ip", "-batch", "-"], "link set lo up")
@@ -80,9 +87,34 @@ class NamespaceNetwork(Network):
         self._set_rules([f"ip {field} {self.get_address(host)} numgen random mod 10000 "
                          f"< {round(100 * percent)} drop" for field in ("saddr", "daddr")])
 
+    def delay_packets(self, host: Host, milliseconds: float) -> None:
+        if host not in self._delay_lines:
+            self._delay_lines[host] = self._start_delay_line(host)
+        print(milliseconds / 1000, file=self._delay_lines[host].stdin, flush=True)
+
     def close(self) -> None:
+        for delay_line in self._delay_lines.values():
+            delay_line.communicate()
         for holder in self._holders.values():
             holder.communicate()
+
+    def _start_delay_line(self, host: Host) -> "subprocess.Popen[str]":
+        """Make the router pass the packets of `host` through a process, until close is called."""
+        index = self._indexes[host]
+        device, table = f"delay{index}", 1000 + index
+        process = subprocess.Popen(
+            [*self.get_command_prefix(None), sys.executable,
+             PROJECT_DIRECTORY / "harness/delay_line.py", device],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        if process.stdout is None or process.stdout.readline() != "ready\n":
+            raise OSError(f"cannot create the TUN device {device}")
+        self._run_on_host(None, ["tee", *(f"/proc/sys/net/ipv4/conf/{name}/rp_filter"
+                                          for name in ("all", device, f"host{index}"))], "0")
+        self._run_on_host(None, ["ip", "-batch", "-"], f"""
+            link set {device} mtu {self._mtu} txqueuelen 16384 up
+            route add default dev {device} table {table}
+            rule add iif host{index} lookup {table}""")
+        return process
 
     def _set_rules(self, rules: list[str]) -> None:
         self._run_on_host(None, ["nft", "--file", "-"], "\n".join([
@@ -108,10 +140,10 @@ class NamespaceNetwork(Network):
         self._run_on_host(None, ["ip", "-batch", "-"], f"""
             link add {link} type veth peer name uplink netns {self._holders[host].pid}
             address add {subnet}.1/24 dev {link}
-            link set {link} up""")
+            link set {link} mtu {self._mtu} up""")
         self._run_on_host(host, ["ip", "-batch", "-"], f"""
             address add {subnet}.2/24 dev uplink
-            link set uplink up
+            link set uplink mtu {self._mtu} up
             link set lo up
             route add default via {subnet}.1""")
 

@@ -1,5 +1,6 @@
 """Random sequences of overlapping faults on a partitionable cluster."""
 
+import contextlib
 import enum
 import itertools
 import random
@@ -14,10 +15,14 @@ from harness.history import Split
 from harness.network import CLIENT_HOSTS
 from harness.placement_scenarios import prepare_resize, reconfigure_cluster
 from harness.programs import CommandError
+from harness.slow_disks import delay_syncs
 from harness.trial import Trial
 
 STEP_DELAYS_SECONDS = (0, 0.003, 0.02, 0.05, 0.1, 0.2, 0.4, 0.7, 1.5)
 LONG_SPLIT_SECONDS = 4  # Longer than the 3 s of P5.
+SYNC_DELAYS_MILLISECONDS = (50, 300, 650, 2000)
+LINK_DELAYS_MILLISECONDS = (2, 10, 40)
+DETECTION_SECONDS = 5  # The cluster moves off a slow disk or link within this time.
 
 
 class Scope(enum.StrEnum):
@@ -38,13 +43,16 @@ class FaultRound:
         self._ended_ids: set[int] = set()
         self._paused_ids: set[int] = set()
         self._split_start_time: int | None = None
+        self._slow_disk_ids: set[int] = set()
+        self._slow_faults = contextlib.ExitStack()
         self._old_disk_id = generator.choice(
             sorted(set(self._cluster.process_ids) - self._survivor_ids))
         self._old_disk_path = self._cluster.directory / "old_disk"
 
     def inject_faults(self) -> None:
         self._copy_disk()
-        self._run_steps()
+        with self._slow_faults:
+            self._run_steps()
         self._heal_network()
         self._resume_processes()
         if self._scope == Scope.NODES:
@@ -81,7 +89,8 @@ class FaultRound:
 
     def _run_steps(self) -> None:
         weights = {self._kill_processes: 4, self._terminate_process: 1, self._restart_processes: 3,
-                   self._pause_processes: 3, self._resume_processes: 2}
+                   self._pause_processes: 3, self._resume_processes: 2,
+                   self._slow_down_disk: 2, self._slow_down_link: 2}
         if self._scope != Scope.BOTH:
             weights |= {self._split_network: 3, self._block_links: 1, self._heal_network: 2}
         for run_step in self._random.choices(list(weights), list(weights.values()),
@@ -167,6 +176,24 @@ class FaultRound:
         self._record_event("resume", self._paused_ids)
         self._cluster.send_signal(signal.SIGCONT, *self._paused_ids)
         self._paused_ids.clear()
+
+    def _slow_down_disk(self) -> None:
+        excluded_ids = self._ended_ids | self._paused_ids | self._slow_disk_ids
+        if candidates := sorted(set(self._cluster.process_ids) - excluded_ids):
+            node_id = self._random.choice(candidates)
+            milliseconds = self._random.choice(SYNC_DELAYS_MILLISECONDS)
+            self._record_event(f"delay syncs by {milliseconds} ms on", [node_id])
+            self._slow_disk_ids.add(node_id)
+            self._slow_faults.enter_context(delay_syncs(self._cluster, node_id, milliseconds))
+            time.sleep(self._random.choice((0, DETECTION_SECONDS)))
+
+    def _slow_down_link(self) -> None:
+        node_id = self._random.choice(self._cluster.process_ids)
+        milliseconds = self._random.choice(LINK_DELAYS_MILLISECONDS)
+        self._record_event(f"delay packets by {milliseconds} ms from", [node_id])
+        self._cluster.network.delay_packets(node_id, milliseconds)
+        self._slow_faults.callback(self._cluster.network.delay_packets, node_id, 0)
+        time.sleep(self._random.choice((0, DETECTION_SECONDS)))
 
     def _split_network(self) -> None:
         self._end_split()

@@ -18,10 +18,18 @@ def _call_ptrace(request: int, thread_id: int) -> None:
         raise OSError(ctypes.get_errno(), f"ptrace request {request:#x} failed")
 
 
+def list_threads(pid: int, name_pattern: str) -> list[int]:
+    thread_ids = []
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            if re.fullmatch(name_pattern, (thread / "comm").read_text().strip()):
+                thread_ids.append(int(thread.name))
+    return thread_ids
+
+
 @contextlib.contextmanager
 def pause_threads(pid: int, name_pattern: str) -> Iterator[None]:
-    thread_ids = [int(thread.name) for thread in Path(f"/proc/{pid}/task").iterdir()
-                  if re.fullmatch(name_pattern, (thread / "comm").read_text().strip())]
+    thread_ids = list_threads(pid, name_pattern)
     if not thread_ids:
         raise ValueError(f"process {pid} has no thread whose name matches {name_pattern!r}")
     with contextlib.ExitStack() as attachments:

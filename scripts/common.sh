@@ -38,16 +38,17 @@ build_preset() {
     --target "${@:-all}" >&2
 }
 
-# Usage: run_ctest PRESET
+# Usage: run_ctest PRESET [CTEST_ARGUMENT...]
 run_ctest() {
-  ctest --test-dir "build/$1" --parallel "$(get_job_count)" --output-on-failure --no-tests=error \
-    --timeout 2400
+  ctest --test-dir "$PROJECT_DIRECTORY/build/$1" --parallel "$(get_job_count)" \
+    --output-on-failure --no-tests=error --timeout 2400 "${@:2}"
 }
 
-# Usage: run_pytest PRESET [PYTEST_ARGUMENT...]. Each worker runs a cluster, so it gets four cores.
+# Usage: run_pytest PRESET CORES_PER_WORKER [PYTEST_ARGUMENT...]. Each worker runs a cluster.
 run_pytest() {
+  local worker_count=$(($(get_job_count) / $2))
   TESSDB_BUILD_DIRECTORY=$PROJECT_DIRECTORY/build/$1 \
-    "$PYTHON" -m pytest --numprocesses "$(($(get_job_count) / 4))" "${@:2}"
+    "$PYTHON" -m pytest --numprocesses "$((worker_count > 1 ? worker_count : 0))" "${@:3}"
 }
 
 list_fuzz_targets() {

@@ -10,7 +10,6 @@ BUILD_PACKAGES=(
   libbenchmark-dev
   libboost-context1.81-dev
   libboost1.81-dev
-  libc-ares-dev # For the client library of 0.2.0, which the upgrade tests build.
   libcli11-dev
   libfmt-dev
   libgmock-dev
@@ -19,6 +18,7 @@ BUILD_PACKAGES=(
   liblz4-dev
   libmicrohttpd-dev
   libpg-query-dev
+  libpq-dev
   libprotobuf-c-dev
   libspdlog-dev
   libssl-dev
@@ -39,6 +39,7 @@ HARNESS_PACKAGES=(
   nftables
   python3
   python3-psutil
+  strace
 )
 
 POSTGRES_PACKAGES=(postgresql-15 postgresql-client-15)

@@ -4,10 +4,11 @@ import contextlib
 import itertools
 import os
 import random
+from pathlib import Path
 
 import pytest
 
-from harness.cluster import ClusterOptions, open_cluster
+from harness.cluster import ClusterOptions, list_shared_memory, open_cluster
 from harness.network import Network, can_create_namespaces
 from harness.ports import reserve_ports
 from harness.programs import PROJECT_DIRECTORY, read_log_tail
@@ -15,6 +16,35 @@ from harness.programs import PROJECT_DIRECTORY, read_log_tail
 # By default, TSan changes only the exit code, which a killed process does not have.
 os.environ.setdefault(
     "TSAN_OPTIONS", f"halt_on_error=1 suppressions={PROJECT_DIRECTORY}/tests/tsan_suppressions.txt")
+
+
+def pytest_addoption(parser):
+    parser.addoption("--timing", choices=["exclude", "only"],
+                     help="select by the marker `timing`; with `only`, workers share no core")
+
+
+@pytest.fixture(autouse=True)
+def exclusive_cores(pytestconfig):
+    """With --timing=only, confine the test and its processes to this worker's share of the cores.
+
+    Always restore the affinity afterwards, so that a test may narrow it.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    if pytestconfig.getoption("timing") == "only":
+        worker_index = int(os.getenv("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+        os.sched_setaffinity(0, cores[worker_index::int(os.getenv("PYTEST_XDIST_WORKER_COUNT", 1))])
+    yield
+    os.sched_setaffinity(0, cores)
+
+
+@pytest.fixture
+def remove_shared_memory(tmp_path):
+    """Remove the files of killed processes that no Cluster has started."""
+    yield
+    for directory, _, names in os.walk(tmp_path):
+        if any(name.startswith("voter") for name in names):
+            for path in list_shared_memory(Path(directory)):
+                path.unlink(missing_ok=True)
 
 
 @pytest.fixture
@@ -85,8 +115,11 @@ def seed_fault_schedule(request):
     random.seed()
 
 
-def pytest_collection_modifyitems(items):
-    """Run the tests of open bugs last, because several of them overload their cores."""
+def pytest_collection_modifyitems(config, items):
+    """Apply --timing. Run the tests of open bugs last, because several overload their cores."""
+    if timing := config.getoption("timing"):
+        items[:] = [item for item in items
+                    if bool(item.get_closest_marker("timing")) == (timing == "only")]
     items.sort(key=lambda item: item.path.parent.name == "known_issues")
 
 
@@ -106,3 +139,18 @@ def pytest_runtest_makereport(item):
     if report.failed and "tmp_path" in (item.funcargs or {}):
         for path in sorted(item.funcargs["tmp_path"].glob("*/*.log")):
             report.sections.append((str(path), read_log_tail(path, 15)))
+
+
+def pytest_terminal_summary(terminalreporter):
+    """Append each traceback to $TESSDB_FAILURE_LOG, which the test scripts print last."""
+    if path := os.getenv("TESSDB_FAILURE_LOG"):
+        with open(path, "a") as log:
+            for report in terminalreporter.getreports("failed") + terminalreporter.getreports(
+                    "error"):
+                print(report.nodeid, *report.longreprtext.splitlines()[-30:], sep="\n", file=log)
+
+
+def pytest_sessionfinish(session, exitstatus):
+    """scripts/test.sh runs a selection twice, and one of the two parts may be empty."""
+    if exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED and session.config.getoption("timing"):
+        session.exitstatus = pytest.ExitCode.OK

@@ -7,6 +7,7 @@
 
 #include "tessdb/scan.h"
 #include "tessdb/schema.h"
+#include "tessdb/subscription.h"
 #include "tessdb/transaction.h"
 
 namespace tessdb {
@@ -30,8 +31,10 @@ struct SchemaSnapshot {
   std::vector<std::uint64_t> sequence_ids{};
   // Parallel to `tables`. An ID changes when the table is truncated, replaced or created again.
   std::vector<std::uint64_t> table_ids{};
-  // The tables in which a char value may have the trailing spaces of release 0.1.0.
+  // The tables in which a char value may have the trailing spaces of release 0.1.0, until the
+  // servers have removed them.
   std::set<std::string> untrimmed_tables{};
+  std::vector<SqlObject> sql_objects{};  // In name order.
 };
 
 struct ClientComponents;
@@ -80,8 +83,13 @@ class AsyncClient {
 
   void get_durable_epoch_async(ResultCallback<Epoch> callback);
   void get_epoch_status_async(Epoch epoch, ResultCallback<EpochStatus> callback);
-  // Fails with kAborted if a cluster recovery lost `epoch`.
+  // Fails with kAborted if a cluster recovery lost `epoch`, and with kOutcomeUnknown if its status
+  // is EpochStatus::kUnknown.
   void wait_until_durable_async(Epoch epoch, StatusCallback callback);
+  // A protected epoch survives the loss of the site. Both fail with kFailedPrecondition without a
+  // standby. The wait fails like wait_until_durable_async, also if a promotion has lost `epoch`.
+  void get_protected_epoch_async(ResultCallback<Epoch> callback);
+  void wait_until_protected_async(Epoch epoch, StatusCallback callback);
 
   // Schema changes are transactions: their results have an ID and an epoch.
   void create_table_async(TableSchema schema, TransactionCallback callback);
@@ -108,11 +116,18 @@ class AsyncClient {
   void replace_tables_async(std::vector<TableReplacement> replacements,
                             std::optional<SchemaVersion> unchanged_since,
                             TransactionCallback callback);
+  // Makes all changes in one transaction.
+  void change_sql_objects_async(std::vector<SqlObjectChange> changes, TransactionCallback callback);
   // Opens every table with this TableSchema::restore_id to programs.
-  // `trimmed_tables` are those in which no char value has trailing spaces; their lookups are
-  // faster.
+  // `trimmed_tables` are those in which no char value has trailing spaces, so that they need
+  // no migration.
   void finish_restore_async(std::uint64_t restore_id, TransactionCallback callback,
                             std::vector<std::string> trimmed_tables = {});
+  // For the servers, which remove the trailing spaces of SchemaSnapshot::untrimmed_tables.
+  // `varchar_columns` keep them, and change their type.
+  void finish_char_migration_async(std::string table, std::uint64_t table_id,
+                                   std::vector<std::string> varchar_columns,
+                                   TransactionCallback callback);
 
   // Returns the first of `count` consecutive values of the sequence of a column whose default uses
   // next_value(). An insert that omits the column needs no such call.
@@ -130,6 +145,25 @@ class AsyncClient {
   // transaction.scan_idle_timeout between calls, fails the scan with kAborted.
   void read_scan_page_async(const ScanCursor& cursor, ResultCallback<ScanPage> callback);
 
+  // Retains the changes of `tables`, or of all if it is empty, after the returned epoch. Every
+  // commit that starts after the return is later. Repeating a call that was interrupted completes
+  // it. This call and the next one require the admin role.
+  void create_subscription_async(std::string name, std::vector<std::string> tables,
+                                 ResultCallback<Epoch> callback);
+  void drop_subscription_async(std::string name, StatusCallback callback);
+  void list_subscriptions_async(ResultCallback<std::vector<SubscriptionInfo>> callback);
+  // Continues after `position`, the epoch of the last batch that the consumer has stored, or else
+  // after the last acknowledged one. Fails with kExpired if later changes were acknowledged.
+  void open_subscription_async(std::string name, std::optional<Epoch> position,
+                               ResultCallback<SubscriptionCursor> callback);
+  // Waits for the next batch; one call at a time for each cursor. After kUnavailable, call it
+  // again. kExpired means that the cluster no longer has the changes. This call and the next one
+  // require the write role.
+  void read_changes_async(const SubscriptionCursor& cursor, ResultCallback<ChangeBatch> callback);
+  // Stores the position of `batch` in the cluster, which then releases the log up to it. Call it
+  // every second or so, also for empty batches, once the consumer's output is durable.
+  void acknowledge_changes_async(const ChangeBatch& batch, StatusCallback callback);
+
   // Compares the replicas of each partition, while writes continue. Requires the admin role.
   void compare_replicas_async(ResultCallback<std::vector<ReplicaComparison>> callback);
 
@@ -145,11 +179,14 @@ class AsyncClient {
     std::string_view read_set{};       // Earlier reads of an optimistic transaction, to validate.
     bool is_optimistic_read = false;   // Discards writes and returns a read set.
     bool skips_unique_checks = false;  // For an optimistic read.
+    std::string_view extension{};      // An encoded RequestExtension. It excludes a read set.
   };
 
  protected:
   friend class AsyncOptimisticTransaction;
   friend class OptimisticRunner;
+  friend class SlicedTransaction;
+  friend class TransactionLeases;
 
   virtual void submit(const Submission& submission, TransactionCallback&& callback) = 0;
   // Runs `task` later, on the thread that runs callbacks.

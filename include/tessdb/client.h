@@ -54,6 +54,8 @@ class Client final : public AsyncClient {
   Result<Epoch> get_durable_epoch();
   Result<EpochStatus> get_epoch_status(Epoch epoch);
   Status wait_until_durable(Epoch epoch);
+  Result<Epoch> get_protected_epoch();
+  Status wait_until_protected(Epoch epoch);
   Status create_table(TableSchema schema);
   Status drop_table(std::string table);
   Status add_column(std::string table, ColumnSchema column);
@@ -69,6 +71,13 @@ class Client final : public AsyncClient {
   Result<TableSchema> describe_table(std::string table);
   Result<ScanCursor> open_scan(std::vector<ScanQuery> queries);
   Result<ScanPage> read_scan_page(const ScanCursor& cursor);
+  Result<Epoch> create_subscription(std::string name, std::vector<std::string> tables = {});
+  Status drop_subscription(std::string name);
+  Result<std::vector<SubscriptionInfo>> list_subscriptions();
+  Result<SubscriptionCursor> open_subscription(std::string name,
+                                               std::optional<Epoch> position = {});
+  Result<ChangeBatch> read_changes(const SubscriptionCursor& cursor);
+  Status acknowledge_changes(const ChangeBatch& batch);
   Result<std::vector<ReplicaComparison>> compare_replicas();
 
   // Runs a whole scan, calls `visit_page` on the calling thread, and returns the snapshot's epoch.

@@ -31,6 +31,11 @@ struct ClientOptions {
   Duration batch_delay_per_request = std::chrono::microseconds(4);
   Duration max_batch_delay = std::chrono::microseconds(250);
 
+  // A client whose batches have this many calls for each group, on average, itself confirms for its
+  // writes that every group is live, which saves them a round trip. Smaller batches would need
+  // extra packets for that.
+  double confirming_calls_per_group = 1;
+
   // The size of the cache from unique keys to primary keys; 0 disables it. The clients of a process
   // that ask for the same size share one cache.
   std::size_t hint_cache_bytes = std::size_t{64} << 20;

@@ -58,6 +58,9 @@ enum class Opcode : std::uint8_t {
   kNextValue,
   kRandomId,
   kAssign,  // Like kCast, with only the conversions of an assignment.
+  kLike,
+  kLeft,
+  kRight,
 };
 
 struct ExpressionNode {
@@ -151,6 +154,12 @@ Expression trim_trailing_spaces(Expression text);
 // longer, aborts with kOverflow and a message that contains kTextTooLongMessage.
 Expression fit_text(Expression text, const Expression& max_length);
 inline constexpr std::string_view kTextTooLongMessage = "value too long";
+// The next three are SQL's LIKE, left and right for text. A table definition cannot use them.
+// In `pattern`, % matches any characters, _ matches one, and a backslash escapes the next one.
+Expression matches_pattern(Expression text, const Expression& pattern);
+// The first or the last `length` characters. A negative `length` omits that many at the other end.
+Expression take_left(Expression text, const Expression& length);
+Expression take_right(Expression text, const Expression& length);
 // Converts a bool, a timestamp, a date, a double (rounded half to even) or a decimal (half away
 // from zero).
 Expression cast_to_int64(Expression operand);

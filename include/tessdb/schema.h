@@ -83,4 +83,19 @@ struct TableReplacement {
   bool requires_empty_table = false;  // Fails with kConflict if `table` has a row.
 };
 
+// An object that only the SQL gateway interprets, such as a function. The catalog stores it.
+struct SqlObject {
+  friend bool operator==(const SqlObject&, const SqlObject&) = default;
+
+  std::string name;
+  std::string definition;
+};
+
+// An empty definition stands for an object that does not exist.
+struct SqlObjectChange {
+  std::string name;
+  std::string expected_definition;  // The change fails with kConflict if the object has another.
+  std::string definition;
+};
+
 }  // namespace tessdb

@@ -137,6 +137,7 @@ class [[nodiscard]] TransactionResult {
  private:
   friend class TransactionCall;
   friend class ReadSnapshot;
+  friend class TransactionLeases;
   friend class OutcomeQuery;
   friend class AsyncOptimisticTransaction;
 
@@ -180,7 +181,9 @@ class [[nodiscard]] OutcomeResult : public Result<Outcome> {
   TransactionResult result_;
 };
 
-enum class EpochStatus : std::uint8_t { kDurable, kPending, kLost };
+// Only `tessdb cluster declare-stopped` makes an epoch kUnknown. Each of its commits may be present
+// or absent, and get_outcome tells which.
+enum class EpochStatus : std::uint8_t { kDurable, kPending, kLost, kUnknown };
 
 // Both return the lower-case name, such as "committed" or "durable".
 std::string_view to_string(Outcome outcome);

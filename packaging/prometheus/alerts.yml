@@ -33,6 +33,18 @@ groups:
         annotations:
           summary: "The group of {{ $labels.instance }} has {{ $value }} live replica(s)"
 
+      - alert: TessdbWitnessLogFilling
+        expr: 50 <= max by (instance) (tessdb_witness_log_usage_percent) < 100
+        labels: {severity: critical}
+        annotations:
+          summary: "The log that {{ $labels.instance }} keeps for absent nodes is {{ $value }}% full"
+
+      - alert: TessdbWitnessLogFull
+        expr: max by (instance) (tessdb_witness_log_usage_percent) >= 100
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has dropped log that absent nodes need to take over"
+
       - alert: TessdbArbitratorLost
         expr: min by (job) (tessdb_arbitrator_reachable and on (instance) tessdb_serving == 1) == 0
         for: 1m
@@ -48,6 +60,40 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A power loss would lose the commits of the last {{ $value }} ms"
+
+      - alert: TessdbStandbyLag
+        expr: max by (job) (tessdb_protected_epoch_lag_milliseconds) > 5000
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The loss of the primary's site would lose the commits of the last {{ $value }} ms"
+
+      - alert: TessdbFailoverSuspended
+        expr: max by (job) (tessdb_failover_suspended) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Automatic failover is on, but the loss of the primary's site would need an operator"
+
+      - alert: TessdbSiteFenced
+        expr: max by (job) (tessdb_site_fenced) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A former primary is running, and is not the standby of the other site yet"
+
+      - alert: TessdbSubscriptionLag
+        expr: max by (job) (tessdb_subscription_lag_milliseconds) > 30000
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "A subscription or an archive is {{ $value }} ms behind, and the nodes retain its log"
+
+      - alert: TessdbSubscriptionFailed
+        expr: max by (job) (tessdb_failed_subscriptions > 0 or tessdb_subscription_log_overflow > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "Changes that a subscription or an archive needs have been removed"
 
       - alert: TessdbDiskUnhealthy
         expr: max by (instance) (tessdb_disk_unhealthy) == 1
@@ -77,6 +123,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A prepared transaction has held locks on {{ $labels.instance }} for {{ $value }} ms"
+
+      - alert: TessdbExpiryLag
+        expr: max by (instance) (tessdb_expiry_lag_milliseconds) > 10000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still has a row that expired {{ $value }} ms ago"
 
       - alert: TessdbConnectionsRejected
         expr: sum by (instance) (rate(tessdb_rejected_connections_total[2m])) > 0.5

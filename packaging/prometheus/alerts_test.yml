@@ -14,9 +14,19 @@ tests:
       - {series: 'tessdb_clock_error_milliseconds{instance="a"}', values: 0x6 -9000x33}
       - series: tessdb_durable_epoch_lag_milliseconds{job="tessdb",instance="a",thread="control"}
         values: 100x6 3000x33
+      - {series: 'tessdb_protected_epoch_lag_milliseconds{instance="a"}', values: 200x6 9000x33}
+      - {series: 'tessdb_witness_log_usage_percent{instance="a"}', values: 49x6 50x33}
+      - {series: 'tessdb_witness_log_usage_percent{instance="b"}', values: 0x6 100x33}
+      - {series: 'tessdb_failover_suspended{instance="a"}', values: 0x6 1x33}
+      - {series: 'tessdb_site_fenced{instance="b"}', values: 0x6 1x33}
+      - {series: 'tessdb_subscription_lag_milliseconds{instance="a"}', values: 1200x6 90000x33}
+      - {series: 'tessdb_failed_subscriptions{instance="a"}', values: 0x40}
+      - {series: 'tessdb_subscription_log_overflow{instance="a"}', values: 0x6 1x33}
       - {series: 'tessdb_disk_unhealthy{instance="a",thread="control"}', values: 0x6 1x33}
       - series: tessdb_oldest_prepare_age_milliseconds{instance="a",thread="worker-0"}
         values: 2x6 6000x33
+      - series: tessdb_expiry_lag_milliseconds{instance="a",thread="worker-0"}
+        values: 200x6 15000x33
       - series: tessdb_rejected_connections_total{instance="a",thread="control"}
         values: 0x6 0+10x33
     promql_expr_test:
@@ -28,11 +38,19 @@ tests:
           - {labels: '{alertname="TessdbConnectionsRejected"}', value: 1}
           - {labels: '{alertname="TessdbDiskUnhealthy"}', value: 1}
           - {labels: '{alertname="TessdbDurableEpochLag"}', value: 1}
+          - {labels: '{alertname="TessdbExpiryLag"}', value: 1}
           - {labels: '{alertname="TessdbCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TessdbGatewayConnectionsHigh"}', value: 1}
           - {labels: '{alertname="TessdbGatewayDisconnected"}', value: 1}
           - {labels: '{alertname="TessdbGroupOffline"}', value: 1}
           - {labels: '{alertname="TessdbOldPrepare"}', value: 1}
+          - {labels: '{alertname="TessdbFailoverSuspended"}', value: 1}
+          - {labels: '{alertname="TessdbSiteFenced"}', value: 1}
+          - {labels: '{alertname="TessdbStandbyLag"}', value: 1}
+          - {labels: '{alertname="TessdbSubscriptionFailed"}', value: 1}
+          - {labels: '{alertname="TessdbSubscriptionLag"}', value: 1}
+          - {labels: '{alertname="TessdbWitnessLogFilling"}', value: 1}
+          - {labels: '{alertname="TessdbWitnessLogFull"}', value: 1}
   - name: All processes are down
     interval: 10s
     input_series:

@@ -13,6 +13,8 @@ struct BenchOptions {
   std::string config_path;
   bool is_json = false;
   std::uint32_t subscriber_count = 0;
+  std::optional<std::uint32_t> shard_count;
+  std::optional<std::uint32_t> shard_index;
   bench::RunOptions run;
 };
 
@@ -55,6 +57,10 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
   command.add_option("--clients", options.client_count, "Client library instances")
       ->check(CLI::Range(1, 100'000).description(""))
       ->default_str("threads");
+  command
+      .add_option("--confirming-calls", options.confirming_calls_per_group,
+                  "Calls for each group in a batch from which a client confirms that they are live")
+      ->check(CLI::Range(0.0, 1e9).description(""));
   command.add_flag("--optimistic", options.is_optimistic,
                    "Run charging as optimistic transactions instead of one request each");
   command.add_flag("--count-by-group", options.counts_by_group,
@@ -62,6 +68,36 @@ void add_run_options(CLI::App& command, bench::RunOptions& options) {
   command.add_flag_callback(
       "--no-ledger", [&options] { options.checks_ledger = false; },
       "Skip the ledger check and its two table scans");
+}
+
+void add_load_options(CLI::App& command, BenchOptions& options) {
+  constexpr int kMaxShardCount = 256;
+  add_workload_option(command, options.run.workload);
+  CLI::Option* subscribers =
+      command.add_option("--subscribers", options.subscriber_count, "Number of subscribers")
+          ->check(CLI::Range(2, 1'000'000'000).description(""))
+          ->default_str("");
+  command
+      .add_option("--shards", options.shard_count,
+                  "Only create the tables, for this many loads with --shard")
+      ->check(CLI::Range(1, kMaxShardCount).description(""))
+      ->needs(subscribers);
+  command.add_option("--shard", options.shard_index, "Load the shard with this index, from 0")
+      ->excludes(subscribers);
+}
+
+Result<bench::Report> load_workload(const BenchOptions& options) {
+  const std::string& workload = options.run.workload;
+  if (options.shard_index) {
+    return bench::load_shard(options.config_path, workload, *options.shard_index);
+  }
+  if (options.subscriber_count == 0) {
+    return Status(ErrorCode::kInvalidArgument, "--subscribers or --shard is required");
+  }
+  return options.shard_count
+             ? bench::begin_sharded_load(options.config_path, workload, options.subscriber_count,
+                                         *options.shard_count)
+             : bench::load_workload(options.config_path, workload, options.subscriber_count);
 }
 
 Result<bench::Report> run_workload(const BenchOptions& options) {
@@ -77,15 +113,9 @@ void add_bench_command(CLI::App& app) {
   const auto options = std::make_shared<BenchOptions>();
   CLI::App& group = add_command_group(app, "bench", "Load, run and verify benchmark workloads");
 
-  CLI::App& load = add_report_command(
-      group, "load", "Create and fill a workload's tables", options, [](const BenchOptions& given) {
-        return bench::load_workload(given.config_path, given.run.workload, given.subscriber_count);
-      });
-  add_workload_option(load, options->run.workload);
-  load.add_option("--subscribers", options->subscriber_count, "Number of subscribers")
-      ->check(CLI::Range(2, 1'000'000'000).description(""))
-      ->default_str("")
-      ->required();
+  CLI::App& load = add_report_command(group, "load", "Create and fill a workload's tables", options,
+                                      load_workload);
+  add_load_options(load, *options);
 
   CLI::App& run = add_report_command(
       group, "run", "Run a workload at a fixed rate and check every answer", options, run_workload);

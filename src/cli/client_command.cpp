@@ -7,13 +7,14 @@
 namespace tessdb {
 
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
-                             const std::string& description,
-                             std::function<Status(Client&)> action) {
+                             const std::string& description, std::function<Status(Client&)> action,
+                             Threading threading) {
   struct Connection {
     std::string config_path;
-    ClientOptions options{.threading = Threading::kCallerDriven, .default_timeout = 60s};
+    ClientOptions options{.default_timeout = 60s};
   };
   const auto connection = std::make_shared<Connection>();
+  connection->options.threading = threading;
   CLI::App& command =
       add_command(parent, name, description, [connection, action = std::move(action)] {
         TESSDB_ASSIGN_OR_RETURN(client,

@@ -9,17 +9,20 @@
 
 namespace tessdb {
 
-// Adds a subcommand, with --config and --timeout, that calls `action` with a caller-driven client.
+// Adds a subcommand, with --config and --timeout, that calls `action` with a client.
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
-                             const std::string& description, std::function<Status(Client&)> action);
+                             const std::string& description, std::function<Status(Client&)> action,
+                             Threading threading = Threading::kCallerDriven);
 
 template <typename Options>
 CLI::App& add_client_command(CLI::App& parent, const std::string& name,
                              const std::string& description,
                              const std::shared_ptr<Options>& options,
-                             Status (*action)(Client&, const Options&)) {
-  return add_client_command(parent, name, description,
-                            [options, action](Client& client) { return action(client, *options); });
+                             Status (*action)(Client&, const Options&),
+                             Threading threading = Threading::kCallerDriven) {
+  return add_client_command(
+      parent, name, description,
+      [options, action](Client& client) { return action(client, *options); }, threading);
 }
 
 // Adds a repeatable option whose value is a comma-separated list.

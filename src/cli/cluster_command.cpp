@@ -17,6 +17,7 @@ struct ClusterOptions {
   bool is_forced = false;
   std::vector<int> stopped_nodes;
   bool is_confirmed = false;
+  bool ignores_standby = false;
 };
 
 Status initialize_cluster(const ClusterOptions& options) {
@@ -43,14 +44,21 @@ Status stop_cluster(const ClusterOptions& options) {
 Status finalize_upgrade(const ClusterOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(options.config_path));
   return retry_while_unavailable(options.timeout, [&] {
-    const std::optional<NodeId> node = session.fetch_status().find_serving_node();
+    const ClusterStatus status = session.fetch_status();
+    const std::optional<NodeId> node = status.find_serving_node();
     return node ? session.run_command(*node, FinalizeCommand{}, options.timeout)
-                : Status(ErrorCode::kUnavailable, "no data node serves");
+                : status.check_serving();
   });
 }
 
 Status declare_stopped(const ClusterOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(session, ClusterSession::open(options.config_path));
+  if (!options.ignores_standby && session.fetch_status().has_standby()) {
+    return {
+        ErrorCode::kFailedPrecondition,
+        "the declaration can discard commits that the standby has protected; run `tessdb "
+        "standby promote` at the standby, or add --ignore-standby to give them up at both sites"};
+  }
   return declare_processes_stopped(session, options.stopped_nodes, options.is_confirmed,
                                    options.timeout);
 }
@@ -155,6 +163,8 @@ void add_declare_stopped_command(CLI::App& group) {
       ->default_str("")
       ->required();
   command.add_flag("--yes", options->is_confirmed, "Do not ask for confirmation");
+  command.add_flag("--ignore-standby", options->ignores_standby,
+                   "Declare although protected commits can be lost");
   add_timeout_option(command, options->timeout);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/membership/diagnostics.h"
+#include "common/errors.h"
 
 namespace tessdb {
 
@@ -63,6 +64,37 @@ Epoch ClusterStatus::get_durable_epoch() const {
     durable_epoch = std::max(durable_epoch, answer->durable_epoch);
   }
   return durable_epoch;
+}
+
+Epoch ClusterStatus::get_protected_epoch() const {
+  Epoch protected_epoch;
+  for (const NodeStatus* answer : list_answers()) {
+    protected_epoch = std::max(protected_epoch, answer->protected_epoch);
+  }
+  return protected_epoch;
+}
+
+Status ClusterStatus::check_serving() const {
+  if (const SiteRole role = get_role(); role == SiteRole::kStandby || role == SiteRole::kFenced) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the role of the site is {}; this command needs the primary",
+                      to_string(role));
+  }
+  return find_serving_node() ? Status() : Status(ErrorCode::kUnavailable, "no data node serves");
+}
+
+SiteRole ClusterStatus::get_role() const {
+  if (std::ranges::any_of(list_answers(), [](const NodeStatus* answer) {
+        return answer->view && answer->view->site.role == SiteRole::kFenced;
+      })) {
+    return SiteRole::kFenced;
+  }
+  return find_view() != nullptr ? find_view()->site.role : SiteRole::kPrimary;
+}
+
+bool ClusterStatus::has_standby() const {
+  const View* view = find_view();
+  return view != nullptr && view->site.has_standby() && get_role() != SiteRole::kFenced;
 }
 
 const NodeStatus* ClusterStatus::find_blocked_process() const {

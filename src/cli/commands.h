@@ -17,7 +17,9 @@ void add_epoch_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_outcome_command(CLI::App& app);
+void add_standby_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_subscription_command(CLI::App& app);
 void add_table_command(CLI::App& app);
 void add_user_command(CLI::App& app);
 

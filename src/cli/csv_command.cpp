@@ -43,6 +43,7 @@ Status run_import(Client& client, const CsvOptions& options) {
   transfer::ImportOptions import_options = options.import_options;
   import_options.table = options.selection.table;
   import_options.delimiter = options.delimiter;
+  import_options.conventions.has_formula_guards = !options.omits_formula_guard;
   if (!options.time_zone.empty() &&
       !absl::LoadTimeZone(options.time_zone, &import_options.conventions.time_zone.emplace())) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -141,6 +142,22 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
   add_character_option(command, "--decimal-separator",
                        options.import_options.conventions.decimal_separator, {".", ","},
                        "Decimal separator of numbers");
+  transfer::CsvDialect& dialect = options.import_options.dialect;
+  command
+      .add_option_function<std::string>(
+          "--format",
+          [&dialect](const std::string& name) {
+            dialect.quoting =
+                name == "text" ? text::CsvQuoting::kBackslash : text::CsvQuoting::kWholeField;
+          },
+          "With text, the file has the backslash escapes of COPY instead of quotes")
+      ->check(CLI::IsMember({"csv", "text"}));
+  command
+      .add_option_function<std::string>(
+          "--spaces",
+          [&dialect](const std::string& name) { dialect.keeps_spaces = name == "keep"; },
+          "Spaces around unquoted text; by default kept, unless the header or the line is padded")
+      ->check(CLI::IsMember({"keep", "trim"}));
   CLI::Option* resume =
       command.add_flag("--resume", options.import_options.is_resuming,
                        "With generated keys: omit the rows that an unfinished import has stored");
@@ -151,6 +168,10 @@ void add_import_options(CLI::App& command, CsvOptions& options) {
   command.add_option("--time-zone", options.time_zone, "Time zone of timestamps without an offset");
   command.add_flag("--apostrophe-guard", options.import_options.conventions.has_apostrophe_guards,
                    "Remove an apostrophe before a formula, as the export of 0.2.0 wrote it");
+  command
+      .add_flag("--no-formula-guard", options.omits_formula_guard,
+                "Keep the apostrophe and the tab that the export writes before a formula")
+      ->excludes("--apostrophe-guard");
   options.import_options.thread_count =
       std::clamp(static_cast<unsigned>(read_resource_limits().cpu_count), 1U, 8U);
   command.add_option("--threads", options.import_options.thread_count, "Parser threads")

@@ -17,6 +17,12 @@ Status print_epoch_status(Client& client, const EpochOptions& options) {
   Status wait_status = options.waits ? client.wait_until_durable(epoch) : Status();
   TESSDB_ASSIGN_OR_RETURN(epoch_status, client.get_epoch_status(epoch));
   fmt::print("{}\n", to_string(epoch_status));
+  if (epoch_status == EpochStatus::kUnknown && !options.waits) {
+    fmt::print(stderr,
+               "a declaration may have kept only some commits of epoch {}; run `tessdb outcome` "
+               "with the transaction ID\n",
+               epoch);
+  }
   return wait_status;
 }
 
@@ -35,7 +41,8 @@ Status print_epoch(const EpochOptions& options) {
 void add_epoch_command(CLI::App& app) {
   const auto options = std::make_shared<EpochOptions>();
   CLI::App& command = add_command(
-      app, "epoch", "Print the durable epoch, or whether an epoch is durable, pending or lost",
+      app, "epoch",
+      "Print the durable epoch, or whether an epoch is durable, pending, lost or unknown",
       [options] { return print_epoch(*options); });
   add_config_option(command, options->config_path);
   CLI::Option* epoch = command.add_option("EPOCH", options->epoch, "GENERATION.NUMBER");

@@ -13,12 +13,17 @@ void add_gateway_command(CLI::App& app) {
   command.add_option("--host", options->host, "Address to listen on");
   command.add_option("--port", options->port, "Port to listen on");
   command.add_option("--metrics-port", options->metrics_port,
-                     "Port of /metrics and /health; 0 disables them");
+                     "Port of /metrics, /health and /ready; 0 disables them");
   command.add_option("--threads", options->thread_count, "Threads that serve sessions")
       ->check(CLI::Range(1, 256));
   command.add_option("--certificate", options->certificate_file,
                      "PEM file with the TLS key and certificate; by default that of the host in "
                      "the credentials directory");
+  command
+      .add_option_function<unsigned>(
+          "--drain-timeout", [options](unsigned seconds) { options->drain_timeout = seconds * 1s; },
+          "Seconds for which open transactions may continue after SIGTERM")
+      ->default_str(std::to_string(options->drain_timeout / 1s));
   add_timeout_option(command, options->request_timeout);
 }
 

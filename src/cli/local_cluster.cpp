@@ -151,9 +151,7 @@ Status delete_data_directory(ClusterSession& session, NodeId node, const fs::pat
   }
   TESSDB_RETURN_IF_ERROR(retry_while_unavailable(10s, [&] {
     const ClusterStatus status = session.fetch_status();
-    if (!status.find_serving_node()) {
-      return Status(ErrorCode::kUnavailable, "no data node serves");
-    }
+    TESSDB_RETURN_IF_ERROR(status.check_serving());
     if (status.find_view()->topology.has_process(node)) {
       return make_error(ErrorCode::kConflict, "another command has added node {}", node);
     }
@@ -270,7 +268,9 @@ class Launcher {
         continue;
       }
       const NodeState state = status.get_state(process.id);
-      if (state != NodeState::kLive || !status.get_reply(process.id)->is_serving) {
+      const bool must_serve =
+          status.get_role() != SiteRole::kStandby && status.get_role() != SiteRole::kFenced;
+      if (state != NodeState::kLive || (must_serve && !status.get_reply(process.id)->is_serving)) {
         return make_error(ErrorCode::kUnavailable, "{} is {}: {}", get_process_name(process.id),
                           to_string(state), status.get_reason(process.id));
       }
@@ -298,9 +298,11 @@ Status resize_local_cluster(const LocalClusterOptions& options,
   const int node_count = options.node_count.value_or(0);
   TESSDB_RETURN_IF_ERROR(check_whole_groups(node_count, config));
   const ClusterStatus status = session.fetch_status();
-  if (!status.find_serving_node()) {
+  const Status serving = status.check_serving();
+  if (serving.get_code() == ErrorCode::kUnavailable) {
     return make_error(ErrorCode::kUnavailable, "no data node serves; run `tessdb cluster start`");
   }
+  TESSDB_RETURN_IF_ERROR(serving);
   const Topology& current = status.find_view()->topology;
   const std::vector<ProcessConfig> former_nodes = remove_former_nodes(current, config);
   const auto last_id =
@@ -369,6 +371,10 @@ Status start_local_cluster(const LocalClusterOptions& options, Duration timeout)
   });
   fmt::print("{} data nodes are live, in groups of {}; use --config {}\n", live_count,
              config.defaults.replica_count, config_path.string());
+  if (status.get_role() != SiteRole::kPrimary) {
+    fmt::print("the cluster serves no requests, because its role is {}\n",
+               to_string(status.get_role()));
+  }
   return {};
 }
 

@@ -35,7 +35,9 @@ int main(int argc, char** argv) {
   tessdb::add_gateway_command(app);
   tessdb::add_node_commands(app);
   tessdb::add_outcome_command(app);
+  tessdb::add_standby_command(app);
   tessdb::add_status_command(app);
+  tessdb::add_subscription_command(app);
   tessdb::add_user_command(app);
   tessdb::require_decimal_integers(app);
 

@@ -81,7 +81,7 @@ Status start_reconfiguration(ClusterSession& session, const Topology& desired,
   const ClusterStatus status = session.fetch_status();
   const std::optional<NodeId> receiver = status.find_serving_node();
   if (!receiver) {
-    return {ErrorCode::kUnavailable, "no data node serves"};
+    return status.check_serving();
   }
   const Topology& current = status.find_view()->topology;
   TESSDB_RETURN_IF_ERROR(check_addresses(current, desired));
@@ -117,9 +117,7 @@ Status start_reconfiguration(ClusterSession& session, const Topology& desired,
 
 // Another command may cancel or change a reconfiguration while this one waits for it.
 Status check_still_desired(const ClusterStatus& status, const Topology& desired) {
-  if (!status.find_serving_node()) {
-    return {ErrorCode::kUnavailable, "no data node serves"};
-  }
+  TESSDB_RETURN_IF_ERROR(status.check_serving());
   const Topology& current = status.find_view()->topology;
   if (const Result<Topology> next = apply_desired_nodes(current, desired.nodes);
       next.is_ok() && *next == current) {

@@ -57,7 +57,8 @@ Status print_status(const StatusOptions& options) {
   if (options.watches) {
     return watch_status(session, options);
   }
-  const ClusterStatus status = session.fetch_status(options.includes_metrics || !options.is_json);
+  // The report derives the usage of the witness logs from the metrics.
+  const ClusterStatus status = session.fetch_status(/*includes_metrics=*/true);
   print_report(make_status_report(session, options.config_path, status), options);
   if (status.list_answers().empty()) {
     const NodeId node = session.get_processes()[1].id;

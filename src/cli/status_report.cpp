@@ -27,6 +27,25 @@ Json describe_process(const ProcessConfig& process, const ClusterStatus& status)
           {"metrics", reply.is_ok() ? Json(reply->metrics) : Json::object()}};
 }
 
+// Returns the usage at the witness that will keep the log of `group` for the longest time.
+Json describe_witness_log(GroupId group, const View& view, const ClusterStatus& status) {
+  Json best;
+  for (const Member witness : view.groups[group.value].witnesses) {
+    const Result<NodeStatus>& reply = status.get_reply(witness.node);
+    const auto find_gauge = [&](std::string_view name) {
+      const auto entry =
+          reply->metrics.find(fmt::format("{}{{witnessed_group=\"{}\"}}", name, group));
+      return entry == reply->metrics.end() || entry->second < 0 ? Json() : Json(entry->second);
+    };
+    if (const Json percent = reply.is_ok() ? find_gauge("witnessed_group_usage_percent") : Json();
+        !percent.is_null() && (best.is_null() || percent < best["usage_percent"])) {
+      best = {{"usage_percent", percent},
+              {"remaining_seconds", find_gauge("witnessed_group_remaining_seconds")}};
+    }
+  }
+  return best;
+}
+
 Json describe_node(const ProcessConfig& process, const Topology& topology,
                    const ClusterStatus& status) {
   const Result<NodeStatus>& reply = status.get_reply(process.id);
@@ -38,16 +57,17 @@ Json describe_node(const ProcessConfig& process, const Topology& topology,
   node["primary_count"] = 0;
   node["preferred_primary_count"] =
       std::ranges::count(topology.partitions, process.id, &PartitionPlacement::preferred_primary);
-  if (const View* view = status.find_view(); view != nullptr &&
-                                             view->topology.has_process(process.id) &&
-                                             !view->get_group(process.id).is_offline()) {
+  if (const View* view = status.find_view();
+      view != nullptr && status.get_role() != SiteRole::kStandby &&
+      view->topology.has_process(process.id) && !view->get_group(process.id).is_offline()) {
     const std::vector<NodeId>& primaries = view->get_group(process.id).primaries;
     node["primary_count"] = std::count(primaries.begin(), primaries.end(), process.id);
   }
   // The flags of a node describe its own view.
   const bool is_current = reply.is_ok() && status.find_view() != nullptr &&
                           status.find_view()->topology.has_process(process.id) &&
-                          is_live_process(*status.find_view(), reply->process);
+                          (is_live_process(*status.find_view(), reply->process) ||
+                           status.get_role() == SiteRole::kStandby);
   node["complete_memory"] = is_current && reply->has_complete_memory;
   node["complete_disk"] = is_current && reply->has_complete_disk;
   if (const View* view = status.find_view();
@@ -56,6 +76,7 @@ Json describe_node(const ProcessConfig& process, const Topology& topology,
     const std::optional<bool> result =
         can_replica_take_over(*view, process.id, status.list_answers());
     node["can_take_over"] = result.has_value() ? Json(*result) : Json();
+    node["witness_log"] = describe_witness_log(view->topology.get_group(process.id), *view, status);
   }
   node["draining"] = reply.is_ok() && reply->is_draining;
   if (status.get_state(process.id) == NodeState::kJoining && reply->copy_total_bytes > 0) {
@@ -83,7 +104,13 @@ Json describe_wait(const std::string& config_path, const ClusterStatus& status) 
     running_processes.push_back(answer->process);
   }
   const std::vector<NodeId> nodes = list_nodes_to_declare(*blocked, running_processes);
-  return {{"reason", status.get_reason(blocked->process.node)},
+  const std::string reason = status.get_reason(blocked->process.node);
+  if (!nodes.empty() && status.has_standby()) {
+    return {{"reason", reason + "; if they will not return, run `tessdb standby promote` at the "
+                                "standby, which keeps every protected commit"},
+            {"command", Json()}};
+  }
+  return {{"reason", reason},
           {"command",
            nodes.empty()
                ? Json()
@@ -162,14 +189,118 @@ std::string_view format_complete_copies(const Json& node) {
   return node["complete_disk"] ? "disk" : "-";
 }
 
+// A switchover can still be abandoned, so that site is the primary.
+Json describe_role(const ClusterStatus& status) {
+  const SiteRole role = status.get_role();
+  return status.find_view() == nullptr
+             ? Json()
+             : Json(to_string(role == SiteRole::kSwitchover ? SiteRole::kPrimary : role));
+}
+
+// Only a primary knows the state.
+Json describe_failover(const ClusterStatus& status) {
+  if (describe_role(status) != "primary") {
+    return {};
+  }
+  const View& view = *status.find_view();
+  if (!view.site.has_automatic_failover && !view.site.is_armed()) {
+    return {{"state", "off"}, {"reason", Json()}};
+  }
+  const Result<NodeStatus>& leader = status.get_reply(view.leader);
+  const bool is_current = leader.is_ok() && leader->view && leader->view->site == view.site;
+  const std::string reason = is_current ? leader->failover_obstacle : "the leader does not answer";
+  return {{"state", reason.empty() ? "armed" : "suspended"},
+          {"reason", reason.empty() ? Json() : Json(reason)}};
+}
+
+std::string format_failover(const Json& failover) {
+  if (failover.is_null() || failover["state"] == "off") {
+    return "";
+  }
+  return failover["state"] == "armed" ? "Automatic failover is armed.\n"
+                                      : fmt::format("Automatic failover is SUSPENDED: {}.\n",
+                                                    failover["reason"].get<std::string>());
+}
+
+std::int64_t find_max_metric(const ClusterStatus& status, const std::string& name) {
+  std::int64_t value = 0;
+  for (const NodeStatus* answer : status.list_answers()) {
+    if (const auto metric = answer->metrics.find(name); metric != answer->metrics.end()) {
+      value = std::max(value, metric->second);
+    }
+  }
+  return value;
+}
+
+Json describe_subscriptions(const ClusterStatus& status) {
+  SubscriptionSummary summary;
+  for (const NodeStatus* answer : status.list_answers()) {
+    summary.merge(answer->subscriptions);
+  }
+  return {{"count", summary.count},
+          {"failed_count", summary.failed_count},
+          {"lag_ms", find_max_metric(status, "subscription_lag_milliseconds")},
+          {"retained_log_bytes", find_max_metric(status, "retained_log_bytes")},
+          {"has_overflow", find_max_metric(status, "subscription_log_overflow") > 0}};
+}
+
+std::string format_subscriptions(const Json& subscriptions) {
+  if (subscriptions["count"] == 0) {
+    return "";
+  }
+  return fmt::format(
+      "\nSubscriptions: {}, of which {} failed. The slowest is {:.1f} s behind, and a node retains "
+      "up to {} MiB of log{}. A node retires only after they have read its log; see `tessdb "
+      "subscription list`.\n",
+      subscriptions["count"].get<int>(), subscriptions["failed_count"].get<int>(),
+      subscriptions["lag_ms"].get<double>() / 1000,
+      subscriptions["retained_log_bytes"].get<std::size_t>() / kMiB,
+      subscriptions["has_overflow"] ? ", which is less than they need" : "");
+}
+
+std::string format_protection(const Json& report) {
+  if (report["role"] != "standby" && !report["has_standby"]) {
+    return "";
+  }
+  return report["protected_epoch"].is_null()
+             ? "\nThe standby has reported no protected epoch.\n"
+             : fmt::format("\nThe standby has protected epoch {}.\n",
+                           report["protected_epoch"].get<std::string>());
+}
+
 // The processes may be serving although this command cannot log in or reach them.
 std::string_view describe_service(const Json& report) {
   if (report["serving"]) {
     return "serving";
   }
+  if (report["role"] == "standby" || report["role"] == "fenced") {
+    return report["role"] == "standby" ? "standby" : "FENCED";
+  }
   const bool has_answer = std::any_of(report["nodes"].begin(), report["nodes"].end(),
                                       [](const Json& node) { return !node["pid"].is_null(); });
   return has_answer ? "NOT SERVING" : "UNKNOWN: no data node answers";
+}
+
+std::string format_witness_log_usage(const Json& report) {
+  const Json* fullest = nullptr;
+  for (const Json& node : report["nodes"]) {
+    if (node.contains("witness_log") && !node["witness_log"].is_null() &&
+        node["can_take_over"] != false &&
+        (fullest == nullptr ||
+         node["witness_log"]["usage_percent"] > (*fullest)["usage_percent"])) {
+      fullest = &node["witness_log"];
+    }
+  }
+  if (fullest == nullptr || (*fullest)["usage_percent"] == 0) {
+    return "";
+  }
+  const Json& seconds = (*fullest)["remaining_seconds"];
+  return fmt::format(
+      "Their fullest witness log is at {}% of its limit{}. A node counts as lost from then on.\n",
+      (*fullest)["usage_percent"].get<int>(),
+      seconds.is_null() ? ""
+                        : fmt::format(", and will reach it in about {:.0f} min",
+                                      std::ceil(seconds.get<double>() / 60)));
 }
 
 std::string format_absent_nodes(const Json& report) {
@@ -187,7 +318,7 @@ std::string format_absent_nodes(const Json& report) {
     }
     text += nodes.empty() ? "" : fmt::format("{}: {}\n", label, fmt::join(nodes, ", "));
   }
-  return text.empty() ? text : "\n" + text;
+  return text.empty() ? text : "\n" + text + format_witness_log_usage(report);
 }
 
 std::string format_offline_groups(const Json& report) {
@@ -229,6 +360,13 @@ Json make_status_report(const ClusterSession& session, const std::string& config
           {"generation", view != nullptr ? Json(view->get_generation()) : Json()},
           {"active_version", view != nullptr ? Json(view->active_version.value) : Json()},
           {"durable_epoch", to_string(status.get_durable_epoch())},
+          {"role", describe_role(status)},
+          {"has_standby", status.has_standby()},
+          {"protected_epoch", status.get_protected_epoch() != Epoch{}
+                                  ? Json(to_string(status.get_protected_epoch()))
+                                  : Json()},
+          {"automatic_failover", describe_failover(status)},
+          {"subscriptions", describe_subscriptions(status)},
           {"offline_groups", offline_groups},
           {"placement", describe_placement(status)},
           {"blocked", describe_wait(config_path, status)},
@@ -280,7 +418,9 @@ std::string format_status_report(const Json& report) {
                     format_cell(node, "/request_rate", 0), format_cell(node, "/latency_ms/p50", 2),
                     format_cell(node, "/latency_ms/p99", 2), format_note(node));
   }
-  return text + format_placement(report["placement"]) + format_absent_nodes(report) +
+  return text + format_placement(report["placement"]) + format_protection(report) +
+         format_subscriptions(report["subscriptions"]) +
+         format_failover(report["automatic_failover"]) + format_absent_nodes(report) +
          format_offline_groups(report) + format_wait(report["blocked"]);
 }
 

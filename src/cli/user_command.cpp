@@ -15,6 +15,8 @@ struct UserOptions {
   std::string config_path;
   std::string name;
   std::string role;
+  std::vector<std::string> privileges;
+  std::string object;
   bool reads_password = false;
   bool replaces_user = false;
   bool uses_cluster_key = false;
@@ -128,9 +130,7 @@ class UserSession {
     if (status.list_answers().empty()) {
       return status.get_reply(client_->get_processes().back().id).get_status();
     }
-    if (!status.find_serving_node()) {
-      return {ErrorCode::kUnavailable, "no data node serves"};
-    }
+    TESSDB_RETURN_IF_ERROR(status.check_serving());
     leader_ = status.find_view()->leader;
     const Result<UserListReply> reply =
         client_->list_users(leader_, "", std::min(options_.timeout, kAttemptTimeout));
@@ -165,7 +165,10 @@ Status add_user(const UserOptions& options, UserSession& session) {
   if (!options.replaces_user && session.find_user().is_ok()) {
     return make_error(ErrorCode::kAlreadyExists, "user \"{}\" already exists", options.name);
   }
-  return session.set_user(User{role, {create_scram_verifier(password)}}, password);
+  const Result<User> old_user = session.find_user();
+  return session.set_user(
+      User{role, {create_scram_verifier(password)}, old_user.is_ok() ? old_user->grants : Grants()},
+      password);
 }
 
 Status add_password(const UserOptions& options, UserSession& session) {
@@ -194,6 +197,25 @@ Status remove_user(const UserOptions& /*options*/, UserSession& session) {
   return session.set_user(std::nullopt);
 }
 
+Status set_role(const UserOptions& options, UserSession& session) {
+  TESSDB_ASSIGN_OR_RETURN(user, session.find_user());
+  TESSDB_ASSIGN_OR_RETURN(role, parse_user_role(options.role));
+  user.role = role;
+  return session.set_user(user);
+}
+
+template <bool kIsRevocation>
+Status change_grants(const UserOptions& options, UserSession& session) {
+  GrantChange change{options.name, {}, kIsRevocation};
+  for (const std::string& name : options.privileges) {
+    TESSDB_ASSIGN_OR_RETURN(privilege, parse_privilege(name));
+    change.grants.insert({privilege, options.object});
+  }
+  TESSDB_ASSIGN_OR_RETURN(old_user, session.find_user());
+  TESSDB_ASSIGN_OR_RETURN(user, apply_grant_change(old_user, change));
+  return session.set_user(user);
+}
+
 Status list_users(const UserOptions& options, UserSession& session) {
   nlohmann::json report = {{"users", nlohmann::json::array()}};
   std::string text;
@@ -201,7 +223,10 @@ Status list_users(const UserOptions& options, UserSession& session) {
     report["users"].push_back({{"name", name},
                                {"role", get_role_name(user.role)},
                                {"password_count", user.verifiers.size()}});
-    text += fmt::format("{:<24} {}{}\n", name, get_role_name(user.role),
+    for (const Grant& grant : user.grants) {
+      report["users"].back()["privileges"].push_back(to_string(grant));
+    }
+    text += fmt::format("{:<24} {}{}\n", name, to_string(User{user.role, {}, user.grants}),
                         user.verifiers.size() > 1 ? " (has an old password)" : "");
   }
   fmt::print("{}", options.prints_json ? report.dump() + "\n" : text);
@@ -231,7 +256,15 @@ void add_user_command(CLI::App& app) {
   };
 
   CLI::App* add = add_action("add", "Add a user and print its generated password", add_user);
-  add->add_option("--role", options->role, "read, write, gateway or admin")->required();
+  CLI::App* reassign =
+      add_action("set-role", "Change a user's role and close its connections", set_role);
+  for (CLI::App* command : {add, reassign}) {
+    command->add_option("--role", options->role, "restricted, read, write, gateway or admin")
+        ->required();
+  }
+  CLI::App* grant =
+      add_action("grant", "Give a user privileges on a table or a function", change_grants<false>);
+  CLI::App* revoke = add_action("revoke", "Take such privileges away", change_grants<true>);
   add->add_flag("--replace", options->replaces_user,
                 "Replace the passwords and role of an existing user, and close its connections");
   CLI::App* rotate =
@@ -240,7 +273,7 @@ void add_user_command(CLI::App& app) {
       add_action("remove-old-password", "Remove a user's older password and close its connections",
                  remove_old_password);
   CLI::App* remove = add_action("remove", "Remove a user and close its connections", remove_user);
-  add_action("list", "List the users and their roles", list_users)
+  add_action("list", "List the users with their roles and privileges", list_users)
       ->add_flag("--json", options->prints_json, "Print one JSON object");
   add_action("export", "Print the users as a users file for a new cluster", export_users);
 
@@ -248,8 +281,17 @@ void add_user_command(CLI::App& app) {
     command->add_flag("--password-stdin", options->reads_password,
                       "Read the password from standard input instead of generating one");
   }
-  for (CLI::App* command : {add, rotate, retire, remove}) {
+  for (CLI::App* command : {add, rotate, retire, remove, reassign, grant, revoke}) {
     command->add_option("name", options->name, "User name")->required();
+  }
+  for (CLI::App* command : {grant, revoke}) {
+    command
+        ->add_option("--privileges", options->privileges,
+                     "Comma-separated: select, insert, update, delete, or execute for a function")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->required();
+    command->add_option("--on", options->object, "Name of the table or the function")->required();
   }
 }
 

@@ -187,6 +187,33 @@ Result<NodeStatus> AdminClient::get_status(NodeId node, Duration timeout, bool i
   return query_processes<NodeStatus>({node}, request, timeout).front();
 }
 
+bool AdminClient::switch_to_serving_site(const std::vector<SiteAddress>& addresses,
+                                         Duration timeout) {
+  std::vector<NodeId> seeds;
+  for (NodeId seed = kFirstSeedNodeId; const SiteAddress& address : addresses) {
+    loop_->set_address(seed, address.host, address.port);
+    seeds.push_back({seed.value++});
+  }
+  const auto is_serving = [](const Result<NodeStatus>& status) {
+    return status.is_ok() && status->is_serving && status->view && is_well_formed(*status->view);
+  };
+  const std::vector<Result<NodeStatus>> statuses =
+      query_processes<NodeStatus>(seeds, StatusRequest{++last_request_id_}, timeout, is_serving);
+  const auto serving = std::ranges::find_if(statuses, is_serving);
+  if (serving == statuses.end()) {
+    return false;
+  }
+  for (const ProcessConfig& process : std::exchange(processes_, {})) {
+    seeds.push_back(process.id);
+  }
+  for (const NodeId node : seeds) {
+    loop_->close_link(get_control_endpoint(node));
+  }
+  retired_nodes_.clear();
+  adopt_topology((*serving)->view.value().topology);
+  return true;
+}
+
 std::optional<LinkFailure> AdminClient::find_link_failure(NodeId node) const {
   const auto entry = link_failures_.find(node);
   return entry == link_failures_.end() ? std::nullopt : std::optional(entry->second);
@@ -203,6 +230,12 @@ Result<AdminReply> AdminClient::send_command(const std::vector<NodeId>& nodes, A
   return *std::ranges::max_element(replies, {}, [](const Result<AdminReply>& reply) {
     return std::pair(has_command_succeeded(reply), reply.is_ok());
   });
+}
+
+std::vector<Result<SiteReply>> AdminClient::send_site_command(const std::vector<NodeId>& nodes,
+                                                              const SiteCommand& command,
+                                                              Duration timeout) {
+  return query_processes<SiteReply>(nodes, SiteRequest{++last_request_id_, command}, timeout);
 }
 
 Result<UserListReply> AdminClient::list_users(NodeId node, const std::string& known_digest,

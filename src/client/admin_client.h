@@ -9,6 +9,7 @@
 #include "common/time.h"
 #include "protocol/actor.h"
 #include "protocol/admin_messages.h"
+#include "protocol/site_messages.h"
 #include "protocol/user_messages.h"
 
 namespace tessdb {
@@ -38,6 +39,10 @@ class AdminClient {
   std::vector<Result<NodeStatus>> get_statuses(Duration timeout, bool includes_metrics = false);
   Result<NodeStatus> get_status(NodeId node, Duration timeout, bool includes_metrics = false);
 
+  // If a process at one of `addresses` serves, the processes of its view replace the current ones.
+  // Returns true in that case.
+  bool switch_to_serving_site(const std::vector<SiteAddress>& addresses, Duration timeout);
+
   // Returns the failure of the connection that ended the last request to `node`, if one did.
   [[nodiscard]] std::optional<LinkFailure> find_link_failure(NodeId node) const;
 
@@ -46,6 +51,9 @@ class AdminClient {
   // error of the command itself is AdminReply::status.
   Result<AdminReply> send_command(const std::vector<NodeId>& nodes, AdminRequest request,
                                   Duration timeout);
+  // Waits for all `nodes`, and returns their replies in the same order.
+  std::vector<Result<SiteReply>> send_site_command(const std::vector<NodeId>& nodes,
+                                                   const SiteCommand& command, Duration timeout);
   Result<UserListReply> list_users(NodeId node, const std::string& known_digest, Duration timeout);
   // Sets the `request_id` of `request`.
   Result<AdminReply> change_user(NodeId node, UserChangeRequest request, Duration timeout);

@@ -63,14 +63,30 @@ Task make_catalog_task(ResultCallback<T> callback, Read read) {
 
 // Returns a task that watches `epoch` and passes read(answer) to `callback`.
 template <typename T, typename Read>
-Task make_epoch_task(Epoch epoch, bool waits_while_pending, std::function<void(T)> callback,
+Task make_epoch_task(Epoch epoch, EpochWatcher::Wait wait, std::function<void(T)> callback,
                      Read read) {
   return [=, callback = std::move(callback)](ClientComponents& client) {
     client.epochs.watch_epoch(
-        epoch, waits_while_pending, [callback, read](const Result<EpochWatcher::Answer>& answer) {
+        epoch, wait, [callback, read](const Result<EpochWatcher::Answer>& answer) {
           callback(answer.is_ok() ? T(std::invoke(read, *answer)) : T(answer.get_status()));
         });
   };
+}
+
+Status check_durability(Epoch epoch, const EpochWatcher::Answer& answer) {
+  if (answer.status == EpochStatus::kUnknown) {
+    return make_error(ErrorCode::kOutcomeUnknown,
+                      "a declaration may have kept only some commits of epoch {}; query the "
+                      "outcome of the transaction ID",
+                      epoch);
+  }
+  return answer.status == EpochStatus::kDurable
+             ? Status()
+             : make_error(ErrorCode::kAborted, "epoch {} was lost in a cluster recovery", epoch);
+}
+
+Status make_no_standby_error() {
+  return {ErrorCode::kFailedPrecondition, "the cluster has no standby"};
 }
 
 ReplicaComparison compare_digests(PartitionId partition, const DigestReply& reply) {
@@ -193,19 +209,34 @@ void AsyncClient::get_outcome_async(const TransactionId& id,
 }
 
 void AsyncClient::get_durable_epoch_async(ResultCallback<Epoch> callback) {
-  post(make_epoch_task({}, false, std::move(callback), &EpochWatcher::Answer::durable_epoch));
+  post(make_epoch_task({}, EpochWatcher::Wait::kNone, std::move(callback),
+                       &EpochWatcher::Answer::durable_epoch));
 }
 
 void AsyncClient::get_epoch_status_async(Epoch epoch, ResultCallback<EpochStatus> callback) {
-  post(make_epoch_task(epoch, false, std::move(callback), &EpochWatcher::Answer::status));
+  post(make_epoch_task(epoch, EpochWatcher::Wait::kNone, std::move(callback),
+                       &EpochWatcher::Answer::status));
 }
 
 void AsyncClient::wait_until_durable_async(Epoch epoch, StatusCallback callback) {
-  post(make_epoch_task(epoch, true, std::move(callback), [epoch](EpochWatcher::Answer answer) {
-    return answer.status == EpochStatus::kDurable
-               ? Status()
-               : make_error(ErrorCode::kAborted, "epoch {} was lost in a cluster recovery", epoch);
-  }));
+  post(make_epoch_task(epoch, EpochWatcher::Wait::kUntilDurable, std::move(callback),
+                       std::bind_front(check_durability, epoch)));
+}
+
+void AsyncClient::get_protected_epoch_async(ResultCallback<Epoch> callback) {
+  post(make_epoch_task({}, EpochWatcher::Wait::kNone, std::move(callback),
+                       [](EpochWatcher::Answer answer) {
+                         return answer.protected_epoch ? Result<Epoch>(*answer.protected_epoch)
+                                                       : make_no_standby_error();
+                       }));
+}
+
+void AsyncClient::wait_until_protected_async(Epoch epoch, StatusCallback callback) {
+  post(make_epoch_task(epoch, EpochWatcher::Wait::kUntilProtected, std::move(callback),
+                       [epoch](EpochWatcher::Answer answer) {
+                         TESSDB_RETURN_IF_ERROR(check_durability(epoch, answer));
+                         return answer.is_protected ? Status() : make_no_standby_error();
+                       }));
 }
 
 void AsyncClient::create_table_async(TableSchema schema, TransactionCallback callback) {
@@ -270,10 +301,24 @@ void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacement
                                std::move(callback)));
 }
 
+void AsyncClient::change_sql_objects_async(std::vector<SqlObjectChange> changes,
+                                           TransactionCallback callback) {
+  post(make_schema_change_task(ChangeSqlObjects{std::move(changes)}, std::move(callback)));
+}
+
 void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback,
                                        std::vector<std::string> trimmed_tables) {
   post(make_schema_change_task(FinishRestore{restore_id, std::move(trimmed_tables)},
                                std::move(callback)));
+}
+
+void AsyncClient::finish_char_migration_async(std::string table, std::uint64_t table_id,
+                                              std::vector<std::string> varchar_columns,
+                                              TransactionCallback callback) {
+  post(make_schema_change_task(
+      FinishCharMigration{std::move(table), TableId{static_cast<std::uint32_t>(table_id)},
+                          std::move(varchar_columns)},
+      std::move(callback)));
 }
 
 void AsyncClient::allocate_sequence_values_async(std::string table, std::string column,
@@ -299,10 +344,11 @@ void AsyncClient::get_schema_async(ResultCallback<SchemaSnapshot> callback) {
       const Table* table = *catalog.find_table(schema.name);
       snapshot.sequence_ids.push_back(table->list_ids().sequences.value);
       snapshot.table_ids.push_back(table->id.value);
-      if (!table->has_trimmed_chars) {
+      if (table->needs_char_migration()) {
         snapshot.untrimmed_tables.insert(schema.name);
       }
     }
+    snapshot.sql_objects = catalog.get_sql_objects();
     return snapshot;
   }));
 }

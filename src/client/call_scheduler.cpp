@@ -51,7 +51,7 @@ TimePoint CallScheduler::get_next_batch_time() const {
 
 void CallScheduler::run_batch() {
   last_batch_time_ = client_.context.now;
-  client_.read_confirmer.start_batch();
+  client_.group_confirmer.start_batch(client_.read_confirmer.start_batch(), queued_calls_.size());
   client_.hint_prefetcher.prefetch_all();
   running_batch_.swap(queued_calls_);
   for (std::size_t index = 0; index < running_batch_.size(); ++index) {
@@ -61,6 +61,7 @@ void CallScheduler::run_batch() {
     running_batch_[index]->resume();
   }
   running_batch_.clear();
+  client_.group_confirmer.finish_batch();
 }
 
 }  // namespace tessdb

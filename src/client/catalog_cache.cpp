@@ -4,8 +4,13 @@ namespace tessdb {
 
 void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callback,
                                  Duration timeout) {
+  submit_fetch({partition, context_.compute_deadline(timeout), Admission::kUnlimited},
+               std::move(callback));
+}
+
+void CatalogCache::submit_fetch(const RequestTarget& target, StatusCallback callback) {
   dispatcher_.submit_query<CatalogReply>(
-      {partition, context_.compute_deadline(timeout), Admission::kUnlimited}, CatalogRequest{},
+      target, CatalogRequest{},
       [this, callback = std::move(callback)](const Result<CatalogReply>& reply) {
         callback(reply.is_ok() ? install_catalog(*reply) : reply.get_status());
       });
@@ -49,7 +54,8 @@ void CatalogCache::fetch_for_waiters(TargetPartition partition) {
     next_waiters_.erase(partition);
     return;
   }
-  fetch_catalog(partition, [this, partition, waiters = std::move(waiters)](const Status& status) {
+  const RequestTarget target{partition, context_.compute_deadline(), Admission::kUrgent};
+  submit_fetch(target, [this, partition, waiters = std::move(waiters)](const Status& status) {
     resume_waiters(partition, waiters, status);
     fetch_for_waiters(partition);
   });

@@ -33,6 +33,7 @@ class CatalogCache {
   void wait_for_refresh(Request& request);
 
  private:
+  void submit_fetch(const RequestTarget& target, StatusCallback callback);
   void fetch_for_waiters(TargetPartition partition);
   void resume_waiters(TargetPartition partition, const std::vector<RequestId>& waiters,
                       const Status& status);

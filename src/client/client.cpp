@@ -99,6 +99,14 @@ Status Client::wait_until_durable(Epoch epoch) {
   return call_and_wait<Status>(get_driver(), this, &Client::wait_until_durable_async, epoch);
 }
 
+Result<Epoch> Client::get_protected_epoch() {
+  return call_and_wait<Result<Epoch>>(get_driver(), this, &Client::get_protected_epoch_async);
+}
+
+Status Client::wait_until_protected(Epoch epoch) {
+  return call_and_wait<Status>(get_driver(), this, &Client::wait_until_protected_async, epoch);
+}
+
 Status Client::create_table(TableSchema schema) {
   return call_and_wait<TransactionResult>(get_driver(), this, &Client::create_table_async,
                                           std::move(schema))
@@ -178,6 +186,36 @@ Result<ScanCursor> Client::open_scan(std::vector<ScanQuery> queries) {
 
 Result<ScanPage> Client::read_scan_page(const ScanCursor& cursor) {
   return call_and_wait<Result<ScanPage>>(get_driver(), this, &Client::read_scan_page_async, cursor);
+}
+
+Result<Epoch> Client::create_subscription(std::string name, std::vector<std::string> tables) {
+  return call_and_wait<Result<Epoch>>(get_driver(), this, &Client::create_subscription_async,
+                                      std::move(name), std::move(tables));
+}
+
+Status Client::drop_subscription(std::string name) {
+  return call_and_wait<Status>(get_driver(), this, &Client::drop_subscription_async,
+                               std::move(name));
+}
+
+Result<std::vector<SubscriptionInfo>> Client::list_subscriptions() {
+  return call_and_wait<Result<std::vector<SubscriptionInfo>>>(get_driver(), this,
+                                                              &Client::list_subscriptions_async);
+}
+
+Result<SubscriptionCursor> Client::open_subscription(std::string name,
+                                                     std::optional<Epoch> position) {
+  return call_and_wait<Result<SubscriptionCursor>>(
+      get_driver(), this, &Client::open_subscription_async, std::move(name), position);
+}
+
+Result<ChangeBatch> Client::read_changes(const SubscriptionCursor& cursor) {
+  return call_and_wait<Result<ChangeBatch>>(get_driver(), this, &Client::read_changes_async,
+                                            cursor);
+}
+
+Status Client::acknowledge_changes(const ChangeBatch& batch) {
+  return call_and_wait<Status>(get_driver(), this, &Client::acknowledge_changes_async, batch);
 }
 
 Result<std::vector<ReplicaComparison>> Client::compare_replicas() {

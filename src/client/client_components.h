@@ -7,10 +7,12 @@
 #include "client/client_core.h"
 #include "client/cluster_time.h"
 #include "client/epoch_watcher.h"
+#include "client/group_confirmer.h"
 #include "client/home_selector.h"
 #include "client/read_confirmer.h"
 #include "client/scan_manager.h"
 #include "client/schema_change_call.h"
+#include "client/stream/reader_registry.h"
 #include "client/value_generator.h"
 
 namespace tessdb {
@@ -32,9 +34,11 @@ struct ClientComponents {
   ClusterTime cluster_time;
   ViewTracker views;
   EpochWatcher epochs{context, views};
+  ReaderRegistry readers{context, views};
   Router router{context, views};
   Dispatcher dispatcher{context, views, router};
   ReadConfirmer read_confirmer{context, views, router, dispatcher};
+  GroupConfirmer group_confirmer{context, views, router, dispatcher};
   SessionManager sessions{context, router};
   CatalogCache catalog{context, dispatcher};
   ScanManager scans{context, router, dispatcher, catalog};

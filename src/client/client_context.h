@@ -4,6 +4,7 @@
 #include <boost/smart_ptr/local_shared_ptr.hpp>
 #include <boost/smart_ptr/make_local_shared.hpp>
 #include <random>
+#include <set>
 
 #include "common/backoff.h"
 #include "protocol/actor.h"
@@ -28,6 +29,8 @@ struct ClientContext {
     return now + resolve_timeout(timeout, options);
   }
 
+  // Returns the time for which a request and its reply may wait for their packets.
+  [[nodiscard]] Duration get_pacing_allowance() const { return 2 * transport.get_pacing_delay(); }
   [[nodiscard]] bool is_closing() const { return !closing_error.is_ok(); }
 
   void observe_epoch(Epoch epoch) { latest_epoch = std::max(latest_epoch, epoch); }
@@ -47,6 +50,8 @@ struct ClientContext {
   Epoch last_seen_epoch{};  // The highest of any transaction's result.
   Epoch durable_epoch{};    // The highest that any node has reported durable.
   Status closing_error{};   // If it is an error, every call fails with it.
+  // The receiver of each outstanding ReadLogRequest. Only its reader closes such a connection.
+  std::multiset<NodeId> log_sources{};
 };
 
 inline Status make_link_error(LinkFailure failure, std::string reason) {

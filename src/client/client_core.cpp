@@ -62,7 +62,7 @@ TimePoint ClientCore::get_next_poll_time() const {
       std::min({tasks_.empty() ? next_timer_time_ : client.context.now,
                 client.router.get_next_poll_time(), client.dispatcher.get_next_poll_time(),
                 client.scheduler.get_next_batch_time(), client.read_confirmer.get_next_poll_time(),
-                client.sequences.get_next_poll_time(),
+                client.group_confirmer.get_next_poll_time(), client.sequences.get_next_poll_time(),
                 client.delayed_tasks.empty() ? kNever : client.delayed_tasks.begin()->first}));
 }
 
@@ -73,9 +73,13 @@ void ClientCore::handle_message(const Message& message, TimePoint now) {
     if (message.type == UnconfirmedReply::kType) {
       components_->read_confirmer.handle_reply(message);
     } else if (message.type == TermConfirmation::kType) {
-      components_->read_confirmer.handle_confirmation(message);
+      dispatch_message<TermConfirmation>(message, [&](const TermConfirmation& confirmation) {
+        components_->read_confirmer.handle_confirmation(message.sender, confirmation);
+        components_->group_confirmer.handle_confirmation(message.sender.node, confirmation.ticket);
+      });
     } else if (message.type == Pong::kType) {
-      components_->router.handle_pong(message.sender);
+      components_->router.handle_pong(message.sender,
+                                      decode<Pong>(message.payload).value_or(Pong{}));
     } else {
       components_->dispatcher.handle_message(message);
     }
@@ -89,10 +93,23 @@ void ClientCore::handle_admin_message(const Message& message) {
   dispatch_message<ViewNotification>(message, [&](ViewNotification& notification) {
     const std::optional<View>& view = client.views.get_view();
     const std::uint32_t previous_generation = view ? view->get_generation() : 0;
+    // Only a seed can be at another site than the known addresses.
+    const bool is_other_site =
+        message.sender.is_seed() &&
+        (!view || view->site.promoted_pairing != notification.view.site.promoted_pairing);
     if (!client.views.install_view(message.sender.node, std::move(notification.view))) {
       return;
     }
+    if (is_other_site) {
+      addressed_nodes_.clear();
+      client.views.reset_sources();
+      client.router.reset_links();
+    }
+    if (is_other_site && previous_generation != 0) {
+      client.sequences.discard_cached_state();  // A promotion can lose durable reservations.
+    }
     const Topology& topology = client.get_topology();
+    client.context.transport.set_topology(topology);
     for (const NodeId node : topology.list_members()) {
       if (addressed_nodes_.insert(node).second) {
         const NodeDescription& description = topology.get_description(node);
@@ -101,6 +118,7 @@ void ClientCore::handle_admin_message(const Message& message) {
     }
     client.router.handle_view_change();
     client.read_confirmer.handle_view_change();
+    client.group_confirmer.handle_view_change();
     if (view.value().get_generation() < previous_generation) {
       discard_history(view.value().get_generation());
     }
@@ -109,6 +127,9 @@ void ClientCore::handle_admin_message(const Message& message) {
     client.cluster_time.handle_notification(message.sender.node, notification, client.context.now);
     client.views.handle_notification(message.sender.node, notification);
     client.epochs.handle_notification(notification);
+  });
+  dispatch_message<ReadLogReply>(message, [&](const ReadLogReply& reply) {
+    client.readers.handle_reply(message.sender.node, reply);
   });
 }
 
@@ -128,6 +149,8 @@ void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
   components_->context.now = now;
   if (peer.lane == kControlLane) {
     components_->views.handle_link_failure(peer.node, failure, reason);
+    components_->readers.handle_link_failure(peer.node,
+                                             make_link_error(failure, std::string(reason)));
     return;
   }
   if (failure == LinkFailure::kOverloaded) {
@@ -144,7 +167,9 @@ TimePoint ClientCore::poll(TimePoint now) {
   account_for_idle_time();
   client.router.poll();
   client.read_confirmer.poll();
+  client.group_confirmer.poll();
   client.dispatcher.poll();
+  client.group_confirmer.free_released_replies();
   client.read_confirmer.free_released_replies();
   client.sequences.poll();
   client.programs.release_outdated_programs(client.catalog);
@@ -153,8 +178,9 @@ TimePoint ClientCore::poll(TimePoint now) {
     client.scheduler.run_batch();
   }
   // A braced list is evaluated in order, and each of these can bring the later times forward.
-  next_timer_time_ = std::min({client.scans.poll(), client.sessions.poll(), client.epochs.poll(),
-                               client.context.is_closing() ? kNever : client.views.poll()});
+  next_timer_time_ =
+      std::min({client.readers.poll(), client.scans.poll(), client.sessions.poll(),
+                client.epochs.poll(), client.context.is_closing() ? kNever : client.views.poll()});
   return get_next_poll_time();
 }
 
@@ -168,6 +194,7 @@ void ClientCore::cancel_calls() {
     client.scheduler.run_batch();
     client.dispatcher.fail_requests(client.context.closing_error);
     client.sequences.poll();
+    client.readers.poll();
     client.epochs.poll();
   }
   client.scans.poll();

@@ -122,6 +122,19 @@ TEST_F(ClientCoreTest, RecoveryReplacesTheCatalogAndTheSession) {
   EXPECT_EQ(get_id(send).session.opening_epoch.generation, 2);
 }
 
+TEST_F(ClientCoreTest, CallsThatWaitForTheCatalogShareTheLimitsOfAllPartitions) {
+  commit(start_reads(1).front());
+  recover_cluster({1, 8});
+  run_for();
+  for (int key = 0; key < 400; ++key) {
+    client->execute_async(read_, {key}, {},
+                          [this](const TransactionResult& result) { results_.push_back(result); });
+  }
+  run_for(1ms);
+  EXPECT_EQ(take_messages<ExecuteRequest>().size(), 400);
+  EXPECT_THAT(get_codes(), ElementsAre(kOk));
+}
+
 TEST_F(ClientCoreTest, CachesHintsAndKeepsTheIdWhenOneIsStale) {
   start(make_balance_read(select_by_phone()), "+49");
   answer_hint_request(11);
@@ -158,7 +171,7 @@ TEST_F(ClientCoreTest, BatchesOnlyWhileManyRequestsAreUnanswered) {
 TEST_F(ClientCoreTest, BoundsEachPartitionAndShedsLowPriorityFirst) {
   const std::vector<Send> sends = start_reads(101, {.priority = Priority::kLow});
   ASSERT_EQ(sends.size(), 100);
-  EXPECT_EQ(sends[0]->flags, kAllowBroadcastFlag | kLowPriorityFlag);
+  EXPECT_EQ(sends[0]->flags, kLowPriorityFlag);
   EXPECT_EQ(start_reads(101).size(), 100);
   EXPECT_THAT(get_codes(), ElementsAre(kOverloaded, kOverloaded));
 
@@ -234,7 +247,7 @@ TEST_F(ClientCoreTest, CreatedIdHasTheTransactionsHomeAndIsNeverReplaced) {
   start(debit_, 7, {.waits_for_durability = true, .id = **id});
   const Send send = take_send();
   EXPECT_EQ(get_id(send), **id);
-  EXPECT_EQ(send->flags, kAllowBroadcastFlag | kReplyWhenDurableFlag);
+  EXPECT_EQ(send->flags, kReplyWhenDurableFlag);
   refuse(send, RefusalReason::kSessionClosed, kAborted);
   EXPECT_THAT(get_codes(), ElementsAre(kAborted));
 }

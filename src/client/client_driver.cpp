@@ -49,7 +49,7 @@ ClientEnvironment make_environment(EventLoop& loop, MetricRegistry& metrics,
                                    const std::vector<NodeId>& seed_nodes,
                                    const ClientOptions& options, const Status& refusal) {
   std::random_device entropy;
-  ClientEnvironment environment{loop,
+  ClientEnvironment environment{loop.get_transport(),
                                 metrics,
                                 std::uint64_t{entropy()} << 32 | entropy(),
                                 seed_nodes,

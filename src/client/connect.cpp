@@ -1,6 +1,5 @@
-#include <charconv>
-
 #include "client/driver_handle.h"
+#include "client/site_addresses.h"
 #include "client/view_tracker.h"
 #include "common/errors.h"
 #include "config/config_file.h"
@@ -23,25 +22,23 @@ Status validate_options(const ClientOptions& options) {
                         value.count());
     }
   }
+  if (!(options.confirming_calls_per_group >= 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "confirming_calls_per_group is {}; expected at least 0",
+                      options.confirming_calls_per_group);
+  }
   return {};
 }
 
-// Accepts "HOST:PORT" and "[IPV6_ADDRESS]:PORT", and returns the host.
-Result<std::string> set_seed_address(EventLoop& loop, NodeId seed, std::string_view address) {
-  const std::size_t colon = address.rfind(':');
-  std::string_view host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
+void add_seeds(EventLoop& loop, const std::vector<SiteAddress>& addresses,
+               std::vector<NodeId>& seed_nodes) {
+  std::set<std::string> hosts;
+  for (NodeId seed = kFirstSeedNodeId; const SiteAddress& address : addresses) {
+    loop.set_address(seed, address.host, address.port);
+    hosts.insert(address.host);
+    seed_nodes.push_back({seed.value++});
   }
-  const std::string_view port_text = address.substr(colon + 1);
-  std::uint16_t port = 0;
-  const char* port_end = std::from_chars(port_text.begin(), port_text.end(), port).ptr;
-  if (colon == std::string_view::npos || host.empty() || port == 0 || port_end != port_text.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "the address is \"{}\"; expected HOST:PORT",
-                      address);
-  }
-  loop.set_address(seed, std::string(host), port);
-  return std::string(host);
+  prefetch_addresses(hosts);
 }
 
 }  // namespace
@@ -51,13 +48,17 @@ Result<std::unique_ptr<Client>> Client::connect(const std::filesystem::path& con
   TESSDB_ASSIGN_OR_RETURN(config, load_config(config_file));
   TESSDB_ASSIGN_OR_RETURN(loop, create_configured_event_loop(config));
   TESSDB_RETURN_IF_ERROR(validate_options(options));
-  return connect_driver(create_driver(std::move(loop), config.topology.list_processes(), options));
+  TESSDB_ASSIGN_OR_RETURN(other_site, parse_site_addresses(config.network.other_site_addresses));
+  std::vector<NodeId> seed_nodes = config.topology.list_processes();
+  add_seeds(*loop, other_site, seed_nodes);
+  return connect_driver(create_driver(std::move(loop), seed_nodes, options));
 }
 
 Result<std::unique_ptr<Client>> Client::connect(const std::vector<std::string>& addresses,
                                                 const Credentials& credentials,
                                                 const ClientOptions& options) {
-  constexpr std::size_t kMaxAddressCount = kClientNodeId.value - kFirstSeedNodeId.value;
+  constexpr std::size_t kMaxAddressCount =
+      kClientNodeId.value - kFirstSeedNodeId.value - kMaxStandbyAddressCount;
   if (addresses.empty() || addresses.size() > kMaxAddressCount) {
     return make_error(ErrorCode::kInvalidArgument, "the address count is {}; expected 1 to {}",
                       addresses.size(), kMaxAddressCount);
@@ -65,15 +66,14 @@ Result<std::unique_ptr<Client>> Client::connect(const std::vector<std::string>& 
   const TlsPolicy tls{credentials.uses_tls, credentials.uses_tls_on_loopback};
   TESSDB_ASSIGN_OR_RETURN(loop, create_client_event_loop({credentials.user, credentials.password,
                                                           credentials.ca_file, tls}));
-  std::vector<NodeId> seed_nodes;
-  std::set<std::string> hosts;
-  for (NodeId seed = kFirstSeedNodeId; const std::string& address : addresses) {
-    TESSDB_ASSIGN_OR_RETURN(host, set_seed_address(*loop, seed, address));
-    hosts.insert(host);
-    seed_nodes.push_back({seed.value++});
+  std::vector<SiteAddress> seeds;
+  for (const std::string& address : addresses) {
+    TESSDB_ASSIGN_OR_RETURN(seed, parse_site_address(address));
+    seeds.push_back(std::move(seed));
   }
   TESSDB_RETURN_IF_ERROR(validate_options(options));
-  prefetch_addresses(hosts);
+  std::vector<NodeId> seed_nodes;
+  add_seeds(*loop, seeds, seed_nodes);
   return connect_driver(create_driver(std::move(loop), seed_nodes, options));
 }
 

@@ -86,8 +86,14 @@ bool Dispatcher::exceeds_limits(const Request& request, const Load& load) const 
     return true;
   }
   const std::size_t weight = request.target.admission == Admission::kHalfLimit ? 2 : 1;
-  return (load.request_count * weight >= context_.options.max_pending_per_partition ||
-          load.byte_count * weight >= context_.options.max_pending_bytes_per_partition) &&
+  // All new calls lack a partition while they wait for the catalog of a new generation.
+  const std::size_t partition_count =
+      request.target.partition ? 1 : std::max<std::size_t>(router_.get_partition_count(), 1);
+  const auto exceeds = [&](std::size_t count, std::size_t limit) {
+    return count * weight >= limit && count * weight / partition_count >= limit;
+  };
+  return (exceeds(load.request_count, context_.options.max_pending_per_partition) ||
+          exceeds(load.byte_count, context_.options.max_pending_bytes_per_partition)) &&
          request.target.admission < Admission::kUnlimited && !request.has_open_send;
 }
 
@@ -219,7 +225,8 @@ void Dispatcher::send_request(Slot& slot) {
     }
     return;
   }
-  if (!link->window.is_open()) [[unlikely]] {
+  if (!link->window.is_open() && slot.request->target.admission != Admission::kUrgent)
+      [[unlikely]] {
     return block_send(slot, *link);
   }
   slot.state = State::kSent;
@@ -228,7 +235,10 @@ void Dispatcher::send_request(Slot& slot) {
   router_.add_unanswered_request(*link);
   const RequestHeader header{get_request_id(slot), slot.partition,
                              compute_server_timeout_milliseconds(slot.deadline - context_.now)};
-  slot.request->prepare_send(slot.partition);
+  if (const std::uint64_t batch_number = slot.request->prepare_send(slot.partition)) {
+    slot.gated_id = header.request_id;
+    slot.gated_batch = batch_number;
+  }
   slot.request->append_frames(context_.transport.get_send_buffer(link->endpoint, Urgency::kPaced),
                               header, *link);
 }
@@ -291,6 +301,10 @@ void Dispatcher::handle_answer(const Message& message) {
   }
   if (message.type == Refusal::kType) [[unlikely]] {
     dispatch_message<Refusal>(message, [&](Refusal& refusal) { handle_refusal(*slot, refusal); });
+    return;
+  }
+  if (slot->gated_id == peek_request_id(message) &&
+      reply_gate_->hold_reply(message, slot->gated_batch)) {
     return;
   }
   retry_budget_ = std::min(retry_budget_ + 1, kMaxRetryBudget);

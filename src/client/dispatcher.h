@@ -12,11 +12,21 @@
 
 namespace tessdb {
 
+// Holds back the replies to some sends. See Request::prepare_send.
+class ReplyGate {
+ public:
+  virtual ~ReplyGate() = default;
+  // Returns true if it has copied `message`, to pass it or a refusal to the dispatcher later.
+  virtual bool hold_reply(const Message& message, std::uint64_t batch_number) = 0;
+};
+
 // Sends requests and resends them after route changes and transient refusals, until an answer or
 // the deadline. Bounds the requests of each partition, and tracks which writes may have executed.
 class Dispatcher {
  public:
   Dispatcher(ClientContext& context, ViewTracker& views, Router& router);
+
+  void set_reply_gate(ReplyGate& gate) { reply_gate_ = &gate; }
 
   // `request` must stay alive until its submission ends, which may happen within this call.
   void submit(Request& request);
@@ -48,6 +58,8 @@ class Dispatcher {
     Request* request = nullptr;  // Null in a free slot.
     std::uint64_t send_number = 0;
     std::uint64_t first_send_number = 0;  // Answers with lower ones are for earlier requests.
+    RequestId gated_id = 0;               // At most one send of a request is gated.
+    std::uint64_t gated_batch = 0;
     TimePoint deadline;
     Route route;            // Of the last send or attempt to send.
     PartitionId partition;  // Of `route`.
@@ -107,6 +119,7 @@ class Dispatcher {
   ClientContext& context_;
   ViewTracker& views_;
   Router& router_;
+  ReplyGate* reply_gate_ = nullptr;
   std::vector<Slot> slots_;  // May grow during any call of a Request's handle_ methods.
   std::vector<std::uint32_t> free_slot_indexes_;
   std::vector<Load> loads_;

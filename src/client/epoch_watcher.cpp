@@ -5,10 +5,8 @@
 
 namespace tessdb {
 
-void EpochWatcher::watch_epoch(Epoch epoch, bool waits_while_pending,
-                               ResultCallback<Answer> callback) {
-  waiters_.push_back(
-      {epoch, waits_while_pending, context_.compute_deadline(), std::move(callback)});
+void EpochWatcher::watch_epoch(Epoch epoch, Wait wait, ResultCallback<Answer> callback) {
+  waiters_.push_back({epoch, wait, context_.compute_deadline(), std::move(callback)});
   has_new_waiter_ = true;
   next_poll_time_ = context_.now;
 }
@@ -24,6 +22,12 @@ void EpochWatcher::handle_notification(const EpochNotification& notification) {
   if (!view || view->get_generation() < context_.durable_epoch.generation) {
     return;
   }
+  if (std::exchange(pairing_, view->site.pairing) != view->site.pairing) {
+    protected_epoch_ = {};
+  }
+  if (notification.protected_epoch.generation <= view->get_generation()) {
+    protected_epoch_ = std::max(protected_epoch_, notification.protected_epoch);
+  }
   for (Waiter& waiter : std::exchange(waiters_, {})) {
     if (is_foreign_epoch(*view, context_.durable_epoch, waiter.epoch)) {
       waiter.callback(make_error(ErrorCode::kInvalidArgument,
@@ -32,12 +36,22 @@ void EpochWatcher::handle_notification(const EpochNotification& notification) {
       continue;
     }
     Answer answer{context_.durable_epoch, EpochStatus::kPending};
-    if (is_epoch_lost(view->restart_epochs, waiter.epoch)) {
+    // The epoch before the first of a generation has no commits. It can be reported as durable.
+    const bool is_empty =
+        waiter.epoch.number + 1 == get_first_epoch(*view, waiter.epoch.generation).number;
+    if (is_epoch_forked(*view, waiter.epoch)) {
+      answer.status = EpochStatus::kUnknown;
+    } else if (!is_empty && is_epoch_lost(view->restart_epochs, waiter.epoch)) {
       answer.status = EpochStatus::kLost;
     } else if (waiter.epoch <= context_.durable_epoch) {
       answer.status = EpochStatus::kDurable;
     }
-    if (answer.status == EpochStatus::kPending && waiter.waits_while_pending) {
+    if (view->site.has_standby()) {
+      answer.protected_epoch = protected_epoch_;
+    }
+    answer.is_protected = waiter.epoch <= std::max(answer.protected_epoch.value_or(Epoch{}),
+                                                   view->site.promotion_epoch);
+    if (must_wait(waiter, answer)) {
       waiters_.push_back(std::move(waiter));
     } else {
       waiter.callback(answer);
@@ -45,19 +59,28 @@ void EpochWatcher::handle_notification(const EpochNotification& notification) {
   }
 }
 
+// After a switchover, the former primary becomes the standby a moment later.
+bool EpochWatcher::must_wait(const Waiter& waiter, const Answer& answer) const {
+  if (answer.status == EpochStatus::kDurable && waiter.wait == Wait::kUntilProtected) {
+    return !answer.is_protected && (answer.protected_epoch || views_.is_changing_site());
+  }
+  return answer.status == EpochStatus::kPending && waiter.wait != Wait::kNone;
+}
+
 Status EpochWatcher::check_waiter(const Waiter& waiter) const {
   if (context_.is_closing()) {
     return context_.closing_error;
   }
   if (context_.now >= waiter.deadline) {
-    return waiter.waits_while_pending
+    return waiter.wait != Wait::kNone
                ? make_error(ErrorCode::kDeadlineExceeded,
-                            "epoch {} was not reported durable before the timeout", waiter.epoch)
+                            "epoch {} was not reported {} before the timeout", waiter.epoch,
+                            waiter.wait == Wait::kUntilDurable ? "durable" : "protected")
                : Status(ErrorCode::kDeadlineExceeded, "no node answered before the timeout");
   }
   // A wait for durability outlasts a power loss, whose recovery decides it.
   const bool is_refused =
-      waiter.waits_while_pending ? views_.is_cut_off() : views_.is_unavailable();
+      waiter.wait != Wait::kNone ? views_.is_cut_off() : views_.is_unavailable();
   return is_refused ? views_.describe_unavailability() : Status();
 }
 
@@ -72,7 +95,8 @@ TimePoint EpochWatcher::poll() {
       waiter.callback(std::move(status));
     }
   }
-  const bool includes_epochs = std::ranges::any_of(waiters_, &Waiter::waits_while_pending);
+  const bool includes_epochs = std::ranges::any_of(
+      waiters_, [](const Waiter& waiter) { return waiter.wait != Wait::kNone; });
   if (std::exchange(has_new_waiter_, false) || includes_epochs != includes_epochs_) {
     includes_epochs_ = includes_epochs;
     views_.request_notification(includes_epochs);

@@ -13,13 +13,17 @@ class EpochWatcher {
  public:
   struct Answer {
     Epoch durable_epoch;
-    EpochStatus status{};  // Of the watched epoch.
+    EpochStatus status{};                  // Of the watched epoch.
+    std::optional<Epoch> protected_epoch;  // Absent without a standby.
+    bool is_protected = false;             // The watched epoch has reached another site.
   };
+
+  enum class Wait : std::uint8_t { kNone, kUntilDurable, kUntilProtected };
 
   EpochWatcher(ClientContext& context, ViewTracker& views) : context_(context), views_(views) {}
 
-  // Answers from the next notification or, if `waits_while_pending`, the first decisive one.
-  void watch_epoch(Epoch epoch, bool waits_while_pending, ResultCallback<Answer> callback);
+  // Answers from the next notification or from the first one that decides `wait`.
+  void watch_epoch(Epoch epoch, Wait wait, ResultCallback<Answer> callback);
 
   void handle_notification(const EpochNotification& notification);
   TimePoint poll();
@@ -28,16 +32,19 @@ class EpochWatcher {
  private:
   struct Waiter {
     Epoch epoch;
-    bool waits_while_pending = false;
+    Wait wait = Wait::kNone;
     TimePoint deadline;
     ResultCallback<Answer> callback;
   };
 
+  [[nodiscard]] bool must_wait(const Waiter& waiter, const Answer& answer) const;
   [[nodiscard]] Status check_waiter(const Waiter& waiter) const;
 
   ClientContext& context_;
   ViewTracker& views_;
   std::vector<Waiter> waiters_;
+  PairingId pairing_;
+  Epoch protected_epoch_;  // By the standby of `pairing_`.
   bool has_new_waiter_ = false;
   bool includes_epochs_ = false;
   TimePoint next_poll_time_ = kNever;

@@ -161,6 +161,19 @@ TEST_F(FailoverTest, SendWindowKeepsTheBacklogInTheClientAndShedsOldRequests) {
   EXPECT_THAT(get_codes(), ElementsAre(kDeadlineExceeded, kOverloaded));
 }
 
+TEST_F(FailoverTest, CatalogRequestOfRefusedCallsDoesNotWaitBehindTheBacklog) {
+  start(debit_);
+  const Send first = take_send();
+  silent_endpoints.insert(first.receiver);
+  for (std::size_t count = 0; count < 2 * SendWindow::kMaxSize; ++count) {
+    start(debit_);
+  }
+  run_for(1ms);
+  refuse(first, RefusalReason::kSchemaChanged, kSchemaChanged);
+  run_for(1ms);
+  EXPECT_EQ(take_messages<CatalogRequest>().size(), 1);
+}
+
 TEST_F(FailoverTest, ClosesTheConnectionToAnExcludedNodeThatStaysSilent) {
   start(read_);
   const Endpoint worker = take_send().receiver;

@@ -3,7 +3,8 @@
 #include <map>
 
 #include "client/client_components.h"
-#include "client/optimistic_statement.h"
+#include "client/interactive/dependency_index.h"
+#include "client/interactive/optimistic_statement.h"
 #include "common/errors.h"
 #include "engine/program/read_set.h"
 #include "protocol/encoded_sequence.h"
@@ -27,7 +28,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   }
 
   void evaluate_last_statement(const Status& status) {
-    status.is_ok() ? submit_evaluation(false) : finish_evaluation(TransactionResult(status));
+    status.is_ok() ? submit_evaluation() : finish_evaluation(TransactionResult(status));
   }
 
   void commit(const Status& status) {
@@ -147,16 +148,39 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     (this->*final_step_)(status.is_ok() ? error : status);
   }
 
-  void submit_evaluation(bool defers_unique_checks) {
-    OptimisticStatement combined = combine_dependencies(
-        std::span(statements).first(statements.size() - 1), statements.back(), catalog_);
+  // Returns the concatenation of the buffered statements that can affect the result of the last
+  // one. Leaving the others out keeps their rows out of the read set.
+  OptimisticStatement combine_dependencies() {
+    const std::uint32_t last_index = statements.size() - 1;
+    if (last_index == 0) {
+      return {};
+    }
+    if (std::exchange(indexed_catalog_, catalog_.get_fingerprint()) != catalog_.get_fingerprint()) {
+      dependencies_ = {};
+      buffered_keys_.clear();
+    }
+    for (std::uint32_t index = buffered_keys_.size(); index < last_index; ++index) {
+      dependencies_.add_step(index, buffered_keys_.emplace_back(
+                                        statements[index].list_conflict_keys(catalog_, false)));
+    }
+    const StepKeys last_keys = statements.back().list_conflict_keys(catalog_, true);
+    DependencyIndex::StepSet selection = {{last_index, true}};
+    dependencies_.add_dependencies(selection, [&](std::uint32_t index) -> const StepKeys& {
+      return index == last_index ? last_keys : buffered_keys_[index];
+    });
+    OptimisticStatement combined;
+    for (auto entry = selection.rbegin(); entry->first != last_index; ++entry) {
+      combined.append(statements[entry->first]);
+    }
+    return combined;
+  }
+
+  void submit_evaluation() {
+    OptimisticStatement combined = combine_dependencies();
     const std::uint32_t first_operation = combined.get_program().operations.size();
     combined.append(statements.back());
     const bool skips_unique_checks = !statements.back().can_add_unique_entries(catalog_);
-    combined.omit_buffered_reads(first_operation, !skips_unique_checks, catalog_);
-    if (defers_unique_checks) {
-      combined.defer_unique_checks(first_operation);
-    }
+    combined.mark_buffered_operations(first_operation, !skips_unique_checks, catalog_);
     evaluated_tables_.clear();
     for (const Operation& operation : combined.get_program().operations) {
       if (const Result<const Table*> table = catalog_.resolve_table(operation.table);
@@ -166,24 +190,17 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     }
     client_->submit({combined.prepare_transaction(), combined.get_parameters(), update_timeout(),
                      read_set_, true, skips_unique_checks},
-                    [self = shared_from_this(), first_operation,
-                     defers_unique_checks](const TransactionResult& result) {
-                      self->handle_evaluation(result, first_operation, defers_unique_checks);
+                    [self = shared_from_this(), first_operation](const TransactionResult& result) {
+                      self->handle_evaluation(result, first_operation);
                     });
   }
 
-  void handle_evaluation(const TransactionResult& result, std::uint32_t first_operation,
-                         bool has_deferred_unique_checks) {
+  void handle_evaluation(const TransactionResult& result, std::uint32_t first_operation) {
     // The statement's dependencies, defaults and tables were determined with `catalog_`.
     const std::optional<std::uint32_t> failed_operation = result.get_failed_operation();
     if ((result.is_ok() || failed_operation) &&
         result.summary_.schema_version != catalog_.get_version()) {
       return post_first_step();
-    }
-    // A later write may still remove a duplicate of the buffered ones.
-    if (result.get_code() == ErrorCode::kDuplicateKey && failed_operation < first_operation &&
-        !has_deferred_unique_checks) {
-      return submit_evaluation(true);
     }
     if (!result.read_set_.empty()) {
       read_tables_.merge(evaluated_tables_);
@@ -208,6 +225,10 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     std::exchange(callback_, nullptr)(result);
   }
 
+  // Of the first buffered statements, under the catalog with the fingerprint `indexed_catalog_`.
+  std::vector<StepKeys> buffered_keys_;
+  DependencyIndex dependencies_;
+  std::uint64_t indexed_catalog_ = 0;
   std::string read_set_;
   std::set<std::string> known_reads_;  // Its entries, without their partition versions.
   std::map<TableId, std::string> read_tables_;

@@ -15,7 +15,34 @@ void OutcomeQuery::submit(ClientComponents& client, const TransactionId& id,
             session->start_transaction(id)) {
           client.sessions.finish_transaction(*session, id);
         }
-        callback(reply.is_ok() ? describe_outcome(id, *reply) : OutcomeResult(reply.get_status()));
+        if (!reply.is_ok()) {
+          callback(OutcomeResult(reply.get_status()));
+        } else if (reply->outcome == ErrorCode::kOk &&
+                   client.views.get_view().value().site.has_standby()) {
+          wait_for_protection(client, id, describe_outcome(id, *reply), callback);
+        } else {
+          callback(describe_outcome(id, *reply));
+        }
+      });
+}
+
+// A promotion could otherwise turn the answer "committed" into "aborted".
+void OutcomeQuery::wait_for_protection(ClientComponents& client, const TransactionId& id,
+                                       const OutcomeResult& result,
+                                       const std::function<void(OutcomeResult)>& callback) {
+  client.epochs.watch_epoch(
+      result.get_transaction_result().get_epoch(), EpochWatcher::Wait::kUntilProtected,
+      [&client, id, result, callback](const Result<EpochWatcher::Answer>& answer) {
+        if (!answer.is_ok()) {
+          callback(OutcomeResult(
+              make_error(answer.get_code(),
+                         "transaction {} has committed, but a promotion can still undo it: {}", id,
+                         answer.get_status().get_message())));
+        } else if (answer->status == EpochStatus::kLost) {
+          submit(client, id, callback);
+        } else {
+          callback(result);
+        }
       });
 }
 

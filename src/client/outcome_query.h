@@ -11,6 +11,9 @@ class OutcomeQuery {
                      const std::function<void(OutcomeResult)>& callback);
 
  private:
+  static void wait_for_protection(ClientComponents& client, const TransactionId& id,
+                                  const OutcomeResult& result,
+                                  const std::function<void(OutcomeResult)>& callback);
   static OutcomeResult describe_outcome(const TransactionId& id, const OutcomeReply& reply);
 };
 

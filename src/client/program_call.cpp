@@ -46,7 +46,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   timeout_ = options.timeout;
   is_schema_version_fixed_ = options.schema_version.has_value();
   schema_version_ = options.schema_version.value_or(SchemaVersion());
-  flags_ = kAllowBroadcastFlag | (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
+  flags_ = (options.priority == Priority::kLow ? kLowPriorityFlag : 0) |
            (options.waits_for_durability ? kReplyWhenDurableFlag : 0) |
            (submission.is_optimistic_read || options.returns_read_set ? kReturnReadSetFlag : 0) |
            (submission.skips_unique_checks ? kSkipUniqueChecksFlag : 0) |
@@ -59,8 +59,10 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
   has_stale_hint_ = false;
   was_schema_refused_ = false;
 
-  read_set_size_ = submission.read_set.size();
-  store_arguments(submission.read_set, encoded_parameters, submission.parameters);
+  has_extension_ = !submission.extension.empty();
+  const ByteView prefix = has_extension_ ? submission.extension : submission.read_set;
+  read_set_size_ = prefix.size();
+  store_arguments(prefix, encoded_parameters, submission.parameters);
   prefetch_hint();
 }
 
@@ -257,10 +259,14 @@ void ProgramCall::choose_home() {
                    client_.bound_program.get_partitions().size() == 1;
 }
 
-void ProgramCall::prepare_send(PartitionId partition) {
-  client_.read_ticket = !target.is_write && is_local_read_
-                            ? client_.read_confirmer.issue_ticket(partition)
-                            : std::nullopt;
+std::uint64_t ProgramCall::prepare_send(PartitionId partition) {
+  std::optional<ReadTicket>& ticket = client_.read_ticket;
+  if (!target.is_write) {
+    ticket = is_local_read_ ? client_.read_confirmer.issue_ticket(partition) : std::nullopt;
+    return 0;
+  }
+  ticket = was_sent_ || has_open_send ? std::nullopt : client_.group_confirmer.issue_ticket();
+  return ticket ? ticket->batch_number : 0;
 }
 
 void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header,
@@ -276,6 +282,10 @@ void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header
                          .read_ticket = client_.read_ticket,
                          .decider = decider_,
                          .parameters = {arguments_.substr(read_set_size_)}};
+  if (has_extension_) [[unlikely]] {
+    Decoder(std::exchange(request.read_set, {}))
+        .read_into(static_cast<RequestExtension&>(request.flags));
+  }
   if (request.program_id == kInlineProgramId && program_->source.get_operation_count() > 0) {
     request.inline_program = program_->source.get_encoding();
   }

@@ -27,7 +27,7 @@ class ProgramCall final : public TransactionCall,
   [[nodiscard]] bool is_reusable() const;
 
  private:
-  void prepare_send(PartitionId partition) override;
+  std::uint64_t prepare_send(PartitionId partition) override;
   void append_transaction(Buffer& output, const RequestHeader& header, WorkerLink& link) override;
   void handle_refusal(const Refusal& refusal) override;
   void handle_catalog_refresh() override;
@@ -67,6 +67,7 @@ class ProgramCall final : public TransactionCall,
   bool is_local_read_ : 1 = false;  // Its primary can answer it alone.
   bool is_dry_run_ : 1 = false;
   bool is_schema_version_fixed_ : 1 = false;
+  bool has_extension_ : 1 = false;  // It is encoded in place of the read set.
   bool is_started_ : 1 = false;
   bool was_sent_ : 1 = false;
   bool has_refreshed_catalog_ : 1 = false;

@@ -49,7 +49,7 @@ std::optional<ReadTicket> ReadConfirmer::issue_ticket(PartitionId partition) {
 
 void ReadConfirmer::request_confirmation(std::uint32_t backup_index) {
   Backup& backup = backups_[backup_index];
-  backup.requested_batch = batch_number_;
+  backup.requested_batch = backup.link->confirmation_batch = batch_number_;
   context_.transport.send(backup.link->endpoint,
                           TermConfirmationRequest{{{}, backup_index, batch_number_}});
 }
@@ -68,7 +68,8 @@ void ReadConfirmer::handle_reply(const Message& message) {
       inner.payload = reply.execute_reply.bytes;
       return dispatcher_.handle_message(inner);
     }
-    HeldReply held{message.sender, reply.ticket, context_.now + context_.options.probe_delay,
+    HeldReply held{message.sender, reply.ticket,
+                   context_.now + context_.options.probe_delay + context_.get_pacing_allowance(),
                    std::string(reply.execute_reply.bytes)};
     if (confirmed.batch_number >= reply.ticket.batch_number) {
       return release_reply(backup, std::move(held));
@@ -78,24 +79,22 @@ void ReadConfirmer::handle_reply(const Message& message) {
   });
 }
 
-void ReadConfirmer::handle_confirmation(const Message& message) {
-  dispatch_message<TermConfirmation>(message, [&](const TermConfirmation& confirmation) {
-    const ReadTicket& ticket = confirmation.ticket;
-    if (ticket.backup_index >= backups_.size() ||
-        backups_[ticket.backup_index].link->endpoint != message.sender) {
-      return;
-    }
-    Backup& backup = backups_[ticket.backup_index];
-    if (ticket.batch_number >= backup.last_confirmation.ticket.batch_number) {
-      backup.last_confirmation = confirmation;
-      backup.probe_time.reset();
-    }
-    std::deque<HeldReply>& held = backup.held_replies;
-    for (; !held.empty() && held.front().ticket.batch_number <= ticket.batch_number;
-         held.pop_front()) {
-      release_reply(backup, std::move(held.front()));
-    }
-  });
+void ReadConfirmer::handle_confirmation(Endpoint sender, const TermConfirmation& confirmation) {
+  const ReadTicket& ticket = confirmation.ticket;
+  if (ticket.backup_index >= backups_.size() ||
+      backups_[ticket.backup_index].link->endpoint != sender) {
+    return;
+  }
+  Backup& backup = backups_[ticket.backup_index];
+  if (ticket.batch_number >= backup.last_confirmation.ticket.batch_number) {
+    backup.last_confirmation = confirmation;
+    backup.probe_time.reset();
+  }
+  std::deque<HeldReply>& held = backup.held_replies;
+  for (; !held.empty() && held.front().ticket.batch_number <= ticket.batch_number;
+       held.pop_front()) {
+    release_reply(backup, std::move(held.front()));
+  }
 }
 
 void ReadConfirmer::poll() {

@@ -14,15 +14,16 @@ class ReadConfirmer {
   ReadConfirmer(ClientContext& context, ViewTracker& views, Router& router, Dispatcher& dispatcher)
       : context_(context), views_(views), router_(router), dispatcher_(dispatcher) {}
 
-  // A confirmation covers only the reads that were invoked before the last call.
-  void start_batch() { ++batch_number_; }
+  // A confirmation covers only the reads that were invoked before the last call. Returns the
+  // number of the new batch.
+  std::uint64_t start_batch() { return ++batch_number_; }
   // Returns the ticket for a read of `partition`, if its backup is responsive. It may send a
   // frame, so it invalidates the transport's send buffers.
   std::optional<ReadTicket> issue_ticket(PartitionId partition);
 
   void handle_view_change();
   void handle_reply(const Message& message);
-  void handle_confirmation(const Message& message);
+  void handle_confirmation(Endpoint sender, const TermConfirmation& confirmation);
   // Call it before Dispatcher::poll.
   void poll();
   // Call it after Dispatcher::poll, which uses the replies that were passed on.

@@ -16,6 +16,7 @@ enum class Admission : std::uint8_t {
   kFullLimit,
   kUnlimited,
   kWithoutRetry,  // Unlimited, and an overloaded server is not retried.
+  kUrgent,        // Unlimited, and sent through a full window, because other requests wait for it.
 };
 
 struct RequestTarget {
@@ -35,8 +36,9 @@ class Request {
   Request& operator=(const Request&) = delete;
   virtual ~Request() = default;
 
-  // Called before each append_frames. Unlike that, it may send other frames.
-  virtual void prepare_send(PartitionId /*partition*/) {}
+  // Called before each append_frames. Unlike that, it may send other frames. Returns the batch for
+  // which the reply to this send must pass the ReplyGate, or 0.
+  virtual std::uint64_t prepare_send(PartitionId /*partition*/) { return 0; }
   virtual void append_frames(Buffer& output, const RequestHeader& header, WorkerLink& link) = 0;
 
   // Receives any answer other than a Refusal. Only its request ID has been validated.

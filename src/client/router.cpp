@@ -1,7 +1,5 @@
 #include "client/router.h"
 
-#include "protocol/client_messages.h"
-
 namespace tessdb {
 namespace {
 
@@ -44,6 +42,15 @@ void Router::handle_view_change() {
   }
   update_routes();
   next_poll_time_ = context_.now;
+}
+
+void Router::reset_links() {
+  for (WorkerLink& link : links_) {
+    context_.transport.close_link(link.endpoint);
+    reset_connection(link);
+    link.state = State::kReachable;
+    link.silence_start = context_.now;
+  }
 }
 
 void Router::mark_reachable(Endpoint sender) {
@@ -92,16 +99,17 @@ void Router::send_ping(WorkerLink& link) {
   context_.transport.send(link.endpoint, Ping{});
 }
 
-void Router::handle_pong(Endpoint sender) {
+void Router::handle_pong(Endpoint sender, const Pong& pong) {
   if (WorkerLink* link = find_link(sender)) {
-    link->window.record_pong(context_.now, context_.transport.get_pacing_delay());
+    link->window.record_pong(context_.now, pong.has_idle_time,
+                             context_.transport.get_pacing_delay());
   }
 }
 
 bool Router::is_live(const WorkerLink& link) const {
   const NodeId node = link.endpoint.node;
   const View& view = *views_.get_view();
-  return find_member(view.get_group(node).live, node) != nullptr &&
+  return view.topology.is_member(node) && find_member(view.get_group(node).live, node) != nullptr &&
          link.endpoint.lane - kFirstWorkerLane < view.topology.get_worker_count(node);
 }
 
@@ -148,7 +156,8 @@ bool Router::check_reachable_link(WorkerLink& link) {
     return false;
   }
   if (link.probe_time != kNever ||
-      context_.now - link.silence_start >= context_.options.probe_delay) {
+      context_.now - link.silence_start >=
+          context_.options.probe_delay + context_.get_pacing_allowance()) {
     send_probe(link);
     views_.verify_subscriptions();
     if (context_.now - link.probe_time >= context_.options.link_timeout) {

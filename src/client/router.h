@@ -6,6 +6,7 @@
 #include "client/send_window.h"
 #include "client/view_tracker.h"
 #include "common/overload_detector.h"
+#include "protocol/client_messages.h"
 
 namespace tessdb {
 
@@ -22,6 +23,8 @@ struct WorkerLink {
   bool has_answered = false;  // On the current connection.
   std::uint32_t connection_number = 0;
   std::uint32_t unanswered_count = 0;
+  TimePoint send_time{};                 // Of the last request.
+  std::uint64_t confirmation_batch = 0;  // Of the last TermConfirmationRequest.
   SendWindow window{};
   OverloadDetector::QueueHistory queue_history{};  // Of the requests that wait for `window`.
   Status overload_error{};  // Formatted once, because a refusal must be cheap.
@@ -48,13 +51,16 @@ class Router {
   Router(ClientContext& context, ViewTracker& views) : context_(context), views_(views) {}
 
   void handle_view_change();
+  // Closes all connections, because the node IDs now name another site. Call handle_view_change
+  // next.
+  void reset_links();
   // Records that `sender` has sent a message.
   void record_contact(Endpoint sender) {
     if (sender != last_sender_ || context_.now != last_contact_time_) {
       mark_reachable(sender);
     }
   }
-  void handle_pong(Endpoint sender);
+  void handle_pong(Endpoint sender, const Pong& pong);
   void handle_link_failure(Endpoint peer);
   void poll();
   [[nodiscard]] TimePoint get_next_poll_time() const { return next_poll_time_; }
@@ -74,6 +80,7 @@ class Router {
   // Each request that awaits an answer from `link` is bracketed by these two calls.
   void add_unanswered_request(WorkerLink& link) {
     ++unanswered_count_;
+    link.send_time = context_.now;
     if (link.window.record_request()) {
       send_ping(link);
     }

@@ -81,7 +81,6 @@ struct ScanManager::Scan {
   std::size_t unanswered_open_count = 0;
   bool needs_reopening = false;
   std::size_t abort_count = 0;
-  std::string encoded_fence_timeout;
   std::size_t missing_first_page_count = 0;
   TimePoint next_extension_time;
   ResultCallback<ScanCursor> open_callback;
@@ -150,11 +149,10 @@ void ScanManager::open_partitions(const ScanPointer& scan) {
   scan->epoch = context_.latest_epoch;
   scan->epoch.number += ++scan->open_attempt_count;
   scan->needs_reopening = false;
-  scan->encoded_fence_timeout = encode_to_string(kFenceTimeoutMilliseconds[scan->abort_count]);
   scan->unanswered_open_count = router_.get_partition_count();
   for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
     OpenScanRequest request{{}, scan->id, scan->epoch, catalog_.get_catalog().get_version()};
-    request.fence_timeout = {scan->encoded_fence_timeout};
+    request.fence_timeout_milliseconds = kFenceTimeoutMilliseconds[scan->abort_count];
     for (const std::size_t index : scan->list_query_indexes(partition)) {
       request.targets.push_back({scan->queries[index].program, scan->queries[index].parameters});
     }

@@ -9,7 +9,7 @@ void SendWindow::record_ping(TimePoint now) {
   pinged_count_ = sent_count_;
 }
 
-void SendWindow::record_pong(TimePoint now, Duration pacing_delay) {
+void SendWindow::record_pong(TimePoint now, bool has_idle_time, Duration pacing_delay) {
   if (pings_.empty()) {
     return;
   }
@@ -17,10 +17,15 @@ void SendWindow::record_pong(TimePoint now, Duration pacing_delay) {
   pings_.erase(pings_.begin());
   const Duration round_trip = now - ping.time;
   // The bound keeps a connection that opens during an overload from taking the backlog for
-  // distance.
+  // distance, and limits the queue in a saturated network.
   constexpr Duration kMaxShortestRoundTrip = 200ms;
   shortest_round_trip_ = std::min({shortest_round_trip_, round_trip, kMaxShortestRoundTrip});
-  const Duration target = shortest_round_trip_ + 2 * pacing_delay + kTargetDelay;
+  // It outlasts the burst after a pause, but not an overload, whose start can look like idle time.
+  transit_delay_ += has_idle_time
+                        ? (std::min(round_trip, kMaxShortestRoundTrip) - transit_delay_) / 4
+                        : -transit_delay_ / 64;
+  const Duration target =
+      std::max(shortest_round_trip_, transit_delay_) + 2 * pacing_delay + kTargetDelay;
   const std::int64_t size =
       round_trip > target
           ? std::min<std::int64_t>(size_, (sent_count_ - read_count_) * target / round_trip)

@@ -12,7 +12,8 @@ namespace tessdb {
 //
 // Pings are interleaved with the requests, and a Pong shows that the worker has read all before it.
 // The window shrinks until that takes kTargetDelay more than the shortest round trip, so a worker's
-// backlog does not grow with the number of its clients. Not thread-safe.
+// backlog does not grow with the number of its clients. A worker with idle time has no backlog,
+// so its delay counts as distance. Not thread-safe.
 class SendWindow {
  public:
   static constexpr std::uint32_t kPingsPerWindow = 4;
@@ -30,7 +31,7 @@ class SendWindow {
   }
   void record_ping(TimePoint now);
   // Ignores a Pong without a Ping. Each of the two may have waited for `pacing_delay`.
-  void record_pong(TimePoint now, Duration pacing_delay = {});
+  void record_pong(TimePoint now, bool has_idle_time, Duration pacing_delay = {});
 
  private:
   struct SentPing {
@@ -44,6 +45,7 @@ class SendWindow {
   std::uint32_t pinged_count_ = 0;
   std::uint32_t read_count_ = 0;
   Duration shortest_round_trip_ = Duration::max();
+  Duration transit_delay_{};  // The recent round trip to the worker while it had idle time.
   std::vector<SentPing> pings_;
 };
 

@@ -15,7 +15,7 @@ class SendWindowTest : public testing::Test {
     int read_count = 0;
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (; !pong_times_.empty() && pong_times_.front() <= now_; pong_times_.pop_front()) {
-        window_.record_pong(now_);
+        window_.record_pong(now_, has_idle_time_);
       }
       while (window_.is_open()) {
         if (backlog_.emplace_back(window_.record_request())) {
@@ -35,6 +35,7 @@ class SendWindowTest : public testing::Test {
 
   SendWindow window_;
   TimePoint now_;
+  bool has_idle_time_ = false;
   std::deque<bool> backlog_;  // For each unread request, whether it has a Ping.
   std::deque<TimePoint> pong_times_;
 };
@@ -54,6 +55,16 @@ TEST_F(SendWindowTest, WindowRecoversAfterOverload) {
 TEST_F(SendWindowTest, LongRoundTripDoesNotShrinkWindow) {
   run_for(2s, 1000, 199ms);
   EXPECT_NEAR(run_for(2s, 1000, 199ms), 10 * SendWindow::kMaxSize, SendWindow::kMaxSize);
+}
+
+TEST_F(SendWindowTest, RisingRoundTripToIdleWorkerDoesNotShrinkWindow) {
+  run_for(100ms, 1000);
+  has_idle_time_ = true;
+  run_for(2s, 1000, 100ms);
+  EXPECT_EQ(window_.get_size(), SendWindow::kMaxSize);
+  has_idle_time_ = false;
+  run_for(5s, 1000, 100ms);
+  EXPECT_LT(window_.get_size(), SendWindow::kMaxSize / 4);
 }
 
 }  // namespace

@@ -120,7 +120,7 @@ void SequenceAllocator::handle_failure(Sequence& sequence, const Status& status)
 void SequenceAllocator::watch_durability(Sequence& sequence, Epoch epoch, std::int64_t last_value,
                                          std::function<void(bool)> callback) {
   client_.epochs.watch_epoch(
-      epoch, true,
+      epoch, EpochWatcher::Wait::kUntilDurable,
       [&sequence, id = sequence.id, last_value,
        callback = std::move(callback)](const Result<EpochWatcher::Answer>& answer) {
         const bool is_durable = answer.is_ok() && answer->status == EpochStatus::kDurable;

@@ -32,7 +32,8 @@ void ThreadedDriver::submit(const AsyncClient::Submission& submission,
     return core_.submit(submission, std::move(callback));
   }
   // Optimistic transactions submit from tasks.
-  TESSDB_CHECK(submission.read_set.empty() && !submission.is_optimistic_read);
+  TESSDB_CHECK(submission.read_set.empty() && !submission.is_optimistic_read &&
+               submission.extension.empty());
   {
     std::unique_lock lock(mutex_);
     queue_drained_.wait(lock, [this] { return !queue_.is_full(); });

@@ -61,7 +61,7 @@ std::string_view to_string(Outcome outcome) {
 }
 
 std::string_view to_string(EpochStatus status) {
-  constexpr std::array<std::string_view, 3> kNames{"durable", "pending", "lost"};
+  constexpr std::array<std::string_view, 4> kNames{"durable", "pending", "lost", "unknown"};
   return kNames.at(static_cast<std::size_t>(status));
 }
 

@@ -41,7 +41,7 @@ void TransactionCall::adopt_id() {
 
 bool TransactionCall::may_have_committed_elsewhere() const {
   return is_id_adopted_ && id_ && client_.catalog.get_catalog().has_restored_data() &&
-         !has_cluster_tag(id_->session, client_.context.cluster_id);
+         !has_cluster_tag(id_->session, client_.views.get_view().value());
 }
 
 void TransactionCall::release_id() {
@@ -112,14 +112,24 @@ void TransactionCall::handle_refusal(const Refusal& refusal) {
   if (refusal.reason == RefusalReason::kSessionClosed && session_) {
     session_->close();
     if (!has_open_send && !is_id_adopted_) {
-      client_.context.count_event("client_replaced_ids_total",
-                                  "Writes that got a new ID because their session was closed");
-      release_id();
-      create_id(*target.partition);
-      return submit_with_new_id();
+      return replace_id();
     }
   }
   abandon(refusal.status);
+}
+
+void TransactionCall::replace_id() {
+  client_.context.count_event("client_replaced_ids_total",
+                              "Writes that got a new ID because their session was closed");
+  release_id();
+  create_id(*target.partition);
+  submit_with_new_id();
+}
+
+bool TransactionCall::was_interrupted_by_switchover() const {
+  const SiteView& site = client_.views.get_view().value().site;
+  return site.is_after_switchover &&
+         id_.value().session.opening_epoch.generation == site.promotion_epoch.generation;
 }
 
 void TransactionCall::submit_with_new_id() { client_.dispatcher.submit(*this); }
@@ -138,7 +148,12 @@ void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
   if (reply.outcome == ErrorCode::kOk) {
     std::optional<ExecuteReply> retained = decode<ExecuteReply>(reply.execute_reply.bytes);
     retained ? handle_execute_reply(*retained) : complete_without_results(reply.epoch);
-  } else if (reply.outcome == ErrorCode::kAborted && session_ &&
+  } else if (reply.outcome == ErrorCode::kAborted && session_ && !is_id_adopted_ &&
+             was_interrupted_by_switchover() && abandon_cause_->get_code() == ErrorCode::kAborted) {
+    abandon_cause_.reset();
+    has_open_send = false;
+    replace_id();
+  } else if (reply.outcome == ErrorCode::kAborted && session_ && !was_interrupted_by_switchover() &&
              reply.epoch.generation > id_->session.opening_epoch.generation) {
     // An abort would promise that nobody has read the write. A later call with the same ID, which
     // has no `session_`, reports the final outcome as get_outcome does.

@@ -44,6 +44,10 @@ class TransactionCall : public Request {
 
  private:
   void handle_execute_reply(ExecuteReply& reply);
+  // Runs the transaction again under a new ID.
+  void replace_id();
+  // Returns true if the ID's generation has ended without losing a write that a client has seen.
+  [[nodiscard]] bool was_interrupted_by_switchover() const;
   void handle_outcome_reply(const OutcomeReply& reply);
   void release_id();
   void complete_without_results(Epoch epoch);

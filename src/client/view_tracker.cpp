@@ -18,11 +18,12 @@ constexpr Duration kRejectionRetryDelay = 1s;
 constexpr Duration kCutOffDelay = 1s;
 constexpr Duration kMaxPollLateness = 100ms;
 constexpr Duration kMaxTakeoverDelay = 2s;
+constexpr Duration kMaxSiteChangeDelay = 5s;
 
 }  // namespace
 
 ViewTracker::ViewTracker(ClientContext& context, const std::vector<NodeId>& seed_nodes)
-    : context_(context), seed_nodes_(seed_nodes) {
+    : context_(context), seed_nodes_(seed_nodes), other_site_(context, seed_nodes) {
   if (std::erase(seed_nodes_, kArbitratorId) > 0) {
     arbitrator_ = Source{kArbitratorId};
   }
@@ -98,12 +99,34 @@ bool ViewTracker::install_view(NodeId sender, View view) {
     arbitrator_ = Source{kArbitratorId};
   }
   update_takeover_deadlines(view);
+  if (view_ && (view.site.promoted_pairing != view_->site.promoted_pairing ||
+                view.site.role > view_->site.role)) {
+    site_change_deadline_ = context_.now + kMaxSiteChangeDelay;
+    unavailable_time_ = cut_off_time_ = kNever;
+  }
+  other_site_.install_view(view);
   context_.cluster_id = view.cluster_id;
   view_ = std::move(view);
   if (have_members_changed) {
     update_sources();
   }
   return true;
+}
+
+void ViewTracker::reset_sources() {
+  for (Source& source : sources_) {
+    if (!get_control_endpoint(source.node).is_seed()) {
+      context_.transport.close_link(get_control_endpoint(source.node));
+      source = {source.node};
+    }
+  }
+  context_.transport.close_link(get_control_endpoint(kArbitratorId));
+  const NodeDescription& description = view_.value().topology.get_description(kArbitratorId);
+  context_.transport.set_address(kArbitratorId, description.host, description.port);
+  arbitrator_ = Source{kArbitratorId};
+  std::erase_if(seed_nodes_, [](NodeId node) { return !get_control_endpoint(node).is_seed(); });
+  takeover_deadlines_.clear();
+  update_sources();
 }
 
 void ViewTracker::update_takeover_deadlines(const View& next_view) {
@@ -165,6 +188,7 @@ void ViewTracker::handle_notification(NodeId sender, const EpochNotification& no
 }
 
 void ViewTracker::handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason) {
+  other_site_.handle_link_failure(node);
   Source* source = find_source(node);
   if (source == nullptr) {
     return;
@@ -216,9 +240,9 @@ void ViewTracker::subscribe(Source& source) {
   // A node sends its view only if the number is higher.
   const ViewNumber known_view =
       view_ && !source.serves_earlier_generation ? view_->number : ViewNumber{};
-  context_.transport.send(
-      get_control_endpoint(source.node),
-      SubscribeRequest{known_view, includes_epochs_, context_.now.time_since_epoch()});
+  context_.transport.send(get_control_endpoint(source.node),
+                          SubscribeRequest{known_view, includes_epochs_,
+                                           context_.now.time_since_epoch(), /*knows_forks=*/true});
   source.state = std::max(source.state, State::kConnecting);
   source.request_time = context_.now;
   if (!std::exchange(source.awaits_reply, true)) {
@@ -228,7 +252,9 @@ void ViewTracker::subscribe(Source& source) {
 
 void ViewTracker::disconnect(Source& source) {
   if (std::exchange(source.state, State::kDisconnected) != State::kDisconnected) {
-    context_.transport.close_link(get_control_endpoint(source.node));
+    if (!context_.log_sources.contains(source.node)) {
+      context_.transport.close_link(get_control_endpoint(source.node));
+    }
     source.awaits_reply = false;
   }
 }
@@ -256,6 +282,9 @@ TimePoint ViewTracker::poll() {
   } else {
     add_subscriptions();
     update_availability();
+  }
+  if (view_) {
+    other_site_.poll(*view_, !list_serving_nodes().empty(), seed_nodes_.empty());
   }
   const bool is_settled = has_enough && std::ranges::none_of(sources_, &Source::awaits_reply);
   // The jitter separates the keepalives of clients that started together.
@@ -331,7 +360,8 @@ void ViewTracker::update_availability() {
   if (!list_serving_nodes().empty()) {
     return;
   }
-  const TimePoint time = context_.now + context_.options.unavailable_timeout;
+  const TimePoint time =
+      std::max(context_.now + context_.options.unavailable_timeout, site_change_deadline_);
   const bool is_refused = std::ranges::count(sources_, State::kNotServing, &Source::state) > 0;
   cut_off_time_ = is_refused ? std::min(cut_off_time_, time + kCutOffDelay) : kNever;
   const bool awaits_first_view = !view_ && arbitrator_ && arbitrator_->awaits_reply &&
@@ -354,7 +384,9 @@ std::vector<NodeId> ViewTracker::list_serving_nodes() const {
 
 Status ViewTracker::describe_unavailability() const {
   if (std::ranges::count(sources_, State::kNotServing, &Source::state) > 0) {
-    return {ErrorCode::kUnavailable, "no reachable node is serving"};
+    return {ErrorCode::kUnavailable, view_ && view_->site.role == SiteRole::kFenced
+                                         ? "the site is fenced, and no node of the other one serves"
+                                         : "no reachable node is serving"};
   }
   std::string_view reason = "timeout";
   for (const Source& source : sources_) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/site_watcher.h"
 #include "protocol/admin_messages.h"
 
 namespace tessdb {
@@ -19,6 +20,8 @@ class ViewTracker {
   // Returns true if `view` is well formed and newer than the current one, which it then replaces.
   // After opposite declarations, the view of a `sender` that serves may have a lower number.
   bool install_view(NodeId sender, View view);
+  // Forgets what is known about the processes, because their IDs now name those of another site.
+  void reset_sources();
   void handle_notification(NodeId sender, const EpochNotification& notification);
   void handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason);
   TimePoint poll();
@@ -36,6 +39,8 @@ class ViewTracker {
   // has gone offline if a silent replica may still take over. Without `group`, it applies to any
   // one.
   [[nodiscard]] bool expects_takeover(std::optional<GroupId> group = std::nullopt) const;
+  // Returns true for a few seconds from each step of a switchover or promotion.
+  [[nodiscard]] bool is_changing_site() const { return context_.now < site_change_deadline_; }
   [[nodiscard]] std::vector<NodeId> list_serving_nodes() const;
   // Returns true if no reachable node has served for ClientOptions::unavailable_timeout.
   [[nodiscard]] bool is_unavailable() const { return context_.now >= unavailable_time_; }
@@ -86,6 +91,8 @@ class ViewTracker {
   std::vector<NodeId> seed_nodes_;
   std::vector<Source> sources_;       // The data nodes.
   std::optional<Source> arbitrator_;  // Present once its address is known.
+  SiteWatcher other_site_;
+  TimePoint site_change_deadline_ = TimePoint::min();
   std::map<GroupId, TimePoint> takeover_deadlines_;
   std::size_t next_source_index_ = 0;
   bool includes_epochs_ = false;

@@ -28,6 +28,17 @@ std::filesystem::path resolve_links(std::filesystem::path path) {
   return path;
 }
 
+Status write_fully(int descriptor, std::string_view bytes, std::string_view name) {
+  while (!bytes.empty()) {
+    const ssize_t count = write(descriptor, bytes.data(), bytes.size());
+    if (count < 0 && errno != EINTR) {
+      return make_system_error("write", name);
+    }
+    bytes.remove_prefix(std::max<ssize_t>(count, 0));
+  }
+  return {};
+}
+
 Status sync_parent_directory(const std::filesystem::path& path) {
   const std::string parent = std::filesystem::absolute(path).parent_path();
   const FileDescriptor directory = open_directory(parent);

@@ -11,6 +11,9 @@ namespace tessdb {
 // Follows symbolic links, even to a file that does not exist yet.
 std::filesystem::path resolve_links(std::filesystem::path path);
 
+// Writes all of `bytes`. An error names the file as `name`.
+Status write_fully(int descriptor, std::string_view bytes, std::string_view name);
+
 // Makes the creation, renaming or removal of `path` durable.
 Status sync_parent_directory(const std::filesystem::path& path);
 

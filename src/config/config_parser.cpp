@@ -72,15 +72,6 @@ Status read_nodes(const toml::node& tables, std::vector<ProcessConfig>& processe
 
 template <typename Settings>
 Status read_settings(const toml::table& root, const std::string& table_name, Settings& settings) {
-  if constexpr (requires { Settings::kRemovedKeys; }) {
-    for (const auto& [key, replacement] : Settings::kRemovedKeys) {
-      if (root[table_name][key]) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "{}.{} is no longer a setting, because {}; delete it", table_name, key,
-                          replacement);
-      }
-    }
-  }
   TableReader reader(root.get(table_name), table_name);
   settings.visit_fields([&](std::string_view key, auto& field, std::string_view, auto... flags) {
     reader.read_field(key, field, flags...);

@@ -97,8 +97,6 @@ TEST(ConfigTest, ErrorNamesKeyValueAndExpectation) {
       {"replication.retransmit_interval=0s", "is \"0s\"; expected a positive duration"},
       {"replication.copy_piece_bytes=-1", "copy_piece_bytes is -1; expected an integer from 1"},
       {"replication.piece=1", "unknown key replication.piece; expected one of: "},
-      {"membership.use_witnesses=false",
-       "membership.use_witnesses is no longer a setting, because"},
       {"replica.piece=1", "unknown key replica; expected one of: cluster, "},
       {"worker_count=1.5", "setting is \"worker_count=1.5\"; expected table.key=value"},
   };

@@ -17,10 +17,12 @@ struct GatewayOptions {
   // credentials directory.
   std::string certificate_file;
   Duration request_timeout = 10s;
+  Duration drain_timeout = 20s;  // Kubernetes kills a process 30 s after SIGTERM.
 };
 
-// Serves PostgreSQL clients until SIGTERM or SIGINT, and then ends the process. Returns only if
-// the gateway cannot start. Precondition: the process has one thread.
+// Serves PostgreSQL clients until SIGTERM or SIGINT, and then ends the process. After SIGTERM, open
+// transactions first finish. It waits for the cluster, and returns only if it cannot start.
+// Precondition: the process has one thread.
 Status run_gateway(const GatewayOptions& options);
 
 }  // namespace tessdb::gateway

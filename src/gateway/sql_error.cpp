@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "engine/program/text_operators.h"
 #include "tessdb/expression.h"
 
 namespace tessdb::gateway {
@@ -40,6 +41,10 @@ std::string_view get_sqlstate(const Status& status) {
       (status.get_message().ends_with("timestamp") || status.get_message().ends_with("of date"))) {
     return sqlstate::kDatetimeFieldOverflow;
   }
+  if (status.get_code() == ErrorCode::kTypeMismatch &&
+      status.get_message().ends_with(kTrailingEscapeMessage)) {
+    return sqlstate::kInvalidEscapeSequence;
+  }
   for (const auto& [error_code, code] : kSqlstateByErrorCode) {
     if (error_code == status.get_code()) {
       return code;
@@ -58,10 +63,9 @@ void throw_unsupported(std::string_view construct, std::string hint) {
 void throw_if_error(const Status& status) {
   if (!status.is_ok()) {
     throw SqlError(get_sqlstate(status), "{}", status.get_message())
-        .with_hint(
-            status.get_code() == ErrorCode::kLimitExceeded
-                ? "A statement or transaction is never split. Use `tessdb import` for bulk loads."
-                : "");
+        .with_hint(status.get_code() == ErrorCode::kLimitExceeded
+                       ? "Use COPY or `tessdb import` for bulk loads."
+                       : "");
   }
 }
 

@@ -136,11 +136,11 @@ void Connection::send_rejection(const Status& status) {
   static_cast<void>(flush());
 }
 
-void Connection::close() {
+FileDescriptor Connection::close() {
   // A forked child may hold a duplicate of the descriptor, which would keep it registered.
   poller_.remove_descriptor(socket_);
-  socket_ = FileDescriptor();
   link_ = nullptr;
+  return std::exchange(socket_, FileDescriptor());
 }
 
 bool Connection::shrink_buffers() {
@@ -155,14 +155,6 @@ bool Connection::shrink_buffers() {
     has_large_buffer |= buffer->capacity() > kRetainedBufferSize;
   }
   return has_large_buffer;
-}
-
-Status check_payload_size(std::size_t size, std::size_t max_size) {
-  if (size > max_size) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "frame payload size is {} bytes; expected at most {}", size, max_size);
-  }
-  return {};
 }
 
 LinkFailure classify_failure(const Status& status) {

@@ -5,7 +5,7 @@
 #include "io/input_arena.h"
 #include "io/poller.h"
 #include "io/send_queue.h"
-#include "protocol/actor.h"
+#include "protocol/frame_rules.h"
 #include "security/tls.h"
 
 namespace tessdb {
@@ -51,7 +51,8 @@ class Connection {
 
   // Tells the peer why the connection ends, if the socket accepts that at once.
   void send_rejection(const Status& status);
-  void close();
+  // Returns the socket, which closes unless the caller keeps it.
+  FileDescriptor close();
 
   // Frees send buffers that were mostly unused since the last call. Returns true if any remain.
   bool shrink_buffers();
@@ -94,9 +95,6 @@ class Connection {
   SendQueue send_queue_;
   std::size_t peak_queued_bytes_ = 0;
 };
-
-// Returns kLimitExceeded if `size` exceeds `max_size`.
-Status check_payload_size(std::size_t size, std::size_t max_size);
 
 // Maps the error that ended a connection, or an attempt to connect, to what the actor is told.
 LinkFailure classify_failure(const Status& status);

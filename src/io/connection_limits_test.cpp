@@ -10,8 +10,10 @@ using testing::HasSubstr;
 
 class ConnectionLimitsTest : public NetworkTest {
  protected:
-  FileDescriptor open_raw_connection(ByteView bytes) {
+  FileDescriptor open_raw_connection(ByteView bytes, const std::string& source_host = "127.0.0.1") {
     FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+    const SocketAddress source = *resolve_address(source_host, 0);
+    EXPECT_EQ(bind(connection.get(), &source.generic, sizeof(source)), 0);
     const SocketAddress address = get_address(kFirst);
     EXPECT_EQ(connect(connection.get(), &address.generic, sizeof(address)), 0);
     EXPECT_EQ(write(connection.get(), bytes.data(), bytes.size()), bytes.size());
@@ -65,7 +67,7 @@ TEST_F(ConnectionLimitsTest, BackloggedClientsTakeTurnsBehindNodeInput) {
   const auto run_iteration = [&] {
     for (const TestProcess* sender : senders) {
       for (std::size_t index = 0; index < kFrameCount; ++index) {
-        sender->send_text(kFirst, std::string(ReadScheduler::kClientReadTarget / kFrameCount, 'x'));
+        sender->send_text(kFirst, std::string(kClientReadTarget / kFrameCount, 'x'));
       }
       sender->loop->flush();
     }
@@ -114,6 +116,23 @@ TEST_F(ConnectionLimitsTest, PostponedHandshakeIsNotAConnectTimeout) {
   ASSERT_TRUE(
       run_until([&] { return server.texts.size() + client.failures.size() == kDialCount; }));
   EXPECT_EQ(client.failures.size(), 0);
+}
+
+TEST_F(ConnectionLimitsTest, HandshakeOfANodePassesThoseOfClients) {
+  config.security.tls.includes_loopback = true;
+  TestProcess& server = start_node(kFirst);
+  TestProcess& peer = start_node(kSecond);
+  Buffer plaintext;
+  Buffer client_hello;
+  ASSERT_TRUE((*peer.authenticator->create_tls_client("127.0.0.1"))
+                  ->decrypt({}, plaintext, client_hello)
+                  .is_ok());
+  std::array<FileDescriptor, 300> connections;
+  for (FileDescriptor& connection : connections) {
+    connection = open_raw_connection(client_hello.get_view(), "127.0.0.2");
+  }
+  deliver_message(peer, kFirst, server);
+  EXPECT_LT(std::ranges::count_if(connections, is_readable), std::ssize(connections) / 2);
 }
 
 TEST_F(ConnectionLimitsTest, IdleConnectionsDoNotExcludeAClient) {

@@ -7,7 +7,8 @@
 namespace tessdb {
 namespace {
 
-constexpr int kAcceptsPerIteration = 16;
+// A node's connection has priority only once it is accepted.
+constexpr int kAcceptsPerIteration = 64;
 // Bounds the duration of an iteration, and so the delay of heartbeats and acknowledgements.
 constexpr Duration kHandshakeBudget = 250us;
 constexpr Duration kAcceptPause = 100ms;
@@ -34,6 +35,30 @@ Result<bool> starts_with_tls_record(const FileDescriptor& socket) {
   return kPrefix.starts_with(ByteView(bytes.data(), count));
 }
 
+// A shared connection goes to the control port, and starts with these bytes and the initiator's
+// NodeId. They are in plain text, so that the control thread can pass on the socket unread.
+constexpr ByteView kSharedConnectionPrefix = "MX";
+
+Status send_shared_connection_preamble(const FileDescriptor& socket, NodeId initiator) {
+  const std::string preamble = encode_to_string(TrailingBytes{kSharedConnectionPrefix}, initiator);
+  return send(socket.get(), preamble.data(), preamble.size(), MSG_NOSIGNAL) == std::ssize(preamble)
+             ? Status()
+             : make_system_error("write to", "the connection");
+}
+
+// Returns the initiator, and removes the preamble, if the input starts with one.
+std::optional<NodeId> consume_shared_connection_preamble(const FileDescriptor& socket) {
+  std::array<char, kSharedConnectionPrefix.size() + sizeof(NodeId)> bytes{};
+  if (recv(socket.get(), bytes.data(), bytes.size(), MSG_PEEK) != std::ssize(bytes) ||
+      !ByteView(bytes.data(), bytes.size()).starts_with(kSharedConnectionPrefix) ||
+      recv(socket.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes)) {
+    return std::nullopt;
+  }
+  return load_unaligned<NodeId>(bytes.data() + kSharedConnectionPrefix.size());
+}
+
+Lane get_public_lane(Lane lane) { return is_multiplexer_lane(lane) ? kFirstMultiplexerLane : lane; }
+
 }  // namespace
 
 Connector::Connector(LoopContext& context, Observer& observer)
@@ -53,6 +78,11 @@ Status Connector::start_listening(FileDescriptor listener) {
 void Connector::set_address(NodeId node, const std::string& host, std::uint16_t port) {
   addresses_[node] = {host, port};
   known_nodes_.insert(node);
+}
+
+void Connector::set_remote_site_key(const std::string& key) {
+  const ClientCredentials credentials = context_.authenticator->make_site_credentials(key);
+  site_authenticator_ = &site_authenticators_.try_emplace(key, credentials).first->second;
 }
 
 void Connector::start_dial(Endpoint peer) {
@@ -126,7 +156,8 @@ Status Connector::open_outgoing_connection(Endpoint peer, Dial& dial) {
   }
   TESSDB_RETURN_IF_ERROR(lookup->get_status());
   SocketAddress address = address_selectors_[peer].select_address(**lookup);
-  address.set_port(target->second.port + peer.lane);
+  address.set_port(target->second.port +
+                   (is_multiplexer_lane(peer.lane) ? kControlLane : peer.lane));
   Result<FileDescriptor> socket = start_connect(address);
   if (!socket.is_ok()) {
     fail_address(peer, socket.get_status(), Stage::kOpening);
@@ -199,13 +230,26 @@ void Connector::accept_connections() {
       next_deadline_ = std::min(next_deadline_, accept_resume_time_);
       return;
     }
-    if (!socket->is_open() || !add_attempt(std::move(*socket), address, std::nullopt).is_ok()) {
+    if (!socket->is_open() || !add_incoming_attempt(std::move(*socket), address)) {
       return;
     }
-    if (incoming_count_.get() > context_.settings.max_unauthenticated_connections) {
-      evict_oldest_incoming();
-    }
   }
+}
+
+void Connector::adopt_connection(FileDescriptor socket) {
+  if (const std::optional<SocketAddress> address = get_peer_address(socket)) {
+    add_incoming_attempt(std::move(socket), *address);
+  }
+}
+
+bool Connector::add_incoming_attempt(FileDescriptor socket, const SocketAddress& address) {
+  if (!add_attempt(std::move(socket), address, std::nullopt).is_ok()) {
+    return false;
+  }
+  if (incoming_count_.get() > context_.settings.max_unauthenticated_connections) {
+    evict_oldest_incoming();
+  }
+  return true;
 }
 
 // Refusing the newest connection instead would let idle connections lock everyone out.
@@ -231,12 +275,22 @@ Result<Connector::Attempt*> Connector::add_attempt(FileDescriptor socket,
   incoming_count_.add(dialed_peer ? 0 : 1);
   Attempt& attempt = attempts_[id] = {std::move(connection), address, dialed_peer, deadline};
   attempt.start_time = attempt.event_time = context_.now;
+  attempt.has_priority =
+      dialed_peer || std::ranges::any_of(known_nodes_, [&](NodeId node) {
+        return node < kFirstSeedNodeId && is_address_of_host(address, addresses_.at(node).host);
+      });
   return &attempt;
 }
 
-// If all handshakes of a burst took turns, they would also reach handshake_timeout together.
+// If all handshakes of a burst took turns, they would also reach handshake_timeout together. A node
+// that waited behind thousands of clients would count as unreachable.
 void Connector::handle_events(std::span<Connection*> connections) {
-  std::ranges::sort(connections, {}, &Connection::get_id);
+  const auto others =
+      std::partition(connections.begin(), connections.end(), [&](const Connection* connection) {
+        return connection->is_open() && attempts_.at(connection->get_id()).has_priority;
+      });
+  std::ranges::sort(connections.begin(), others, {}, &Connection::get_id);
+  std::ranges::sort(others, connections.end(), {}, &Connection::get_id);
   const TimePoint deadline = read_clock() + kHandshakeBudget;
   for (Connection* connection : connections) {
     if (connection->is_open()) {
@@ -267,6 +321,12 @@ void Connector::handle_event(Connection& connection) {
 Status Connector::advance_attempt(Attempt& attempt) {
   Connection& connection = *attempt.connection;
   if (attempt.stage == Stage::kOpening) {
+    if (const std::optional<NodeId> initiator =
+            attempt.dialed_peer ? std::nullopt
+                                : consume_shared_connection_preamble(connection.get_socket())) {
+      observer_.hand_over_connection(*initiator, close_attempt(attempt));
+      return {};
+    }
     TESSDB_RETURN_IF_ERROR(attempt.dialed_peer ? start_outgoing_handshake(attempt)
                                                : start_incoming_handshake(attempt));
     attempt.stage = Stage::kAwaitingFirst;
@@ -299,15 +359,21 @@ Status Connector::advance_attempt(Attempt& attempt) {
 
 Status Connector::start_outgoing_handshake(Attempt& attempt) {
   Connection& connection = *attempt.connection;
-  Authenticator& authenticator = *context_.authenticator;
   const NodeId node = attempt.dialed_peer->node;
+  Authenticator& authenticator = site_authenticator_ != nullptr && attempt.dialed_peer->is_seed()
+                                     ? *site_authenticator_
+                                     : *context_.authenticator;
   TESSDB_RETURN_IF_ERROR(finish_connect(connection.get_socket(), attempt.address));
+  if (is_multiplexer_lane(attempt.dialed_peer->lane)) {
+    TESSDB_RETURN_IF_ERROR(
+        send_shared_connection_preamble(connection.get_socket(), context_.self.node));
+  }
   if (authenticator.get_tls_policy().requires_tls(attempt.address.is_loopback())) {
     TESSDB_ASSIGN_OR_RETURN(session, authenticator.create_tls_client(addresses_.at(node).host));
     TESSDB_RETURN_IF_ERROR(connection.start_tls(std::move(session)));
   }
   attempt.handshake =
-      initiate_handshake(authenticator, context_.self.lane,
+      initiate_handshake(authenticator, get_public_lane(context_.self.lane),
                          node < kFirstSeedNodeId ? attempt.dialed_peer : std::nullopt, ++sequence_,
                          connection.get_send_buffer());
   attempt.deadline = context_.now + context_.settings.handshake_timeout;
@@ -317,7 +383,8 @@ Status Connector::start_outgoing_handshake(Attempt& attempt) {
 
 Status Connector::start_incoming_handshake(Attempt& attempt) {
   const Authenticator& authenticator = *context_.authenticator;
-  attempt.handshake = accept_handshake(authenticator, context_.self.lane);
+  attempt.handshake = accept_handshake(authenticator, get_public_lane(context_.self.lane),
+                                       format_host(attempt.address));
   TESSDB_ASSIGN_OR_RETURN(is_tls, starts_with_tls_record(attempt.connection->get_socket()));
   if (is_tls) {
     // An overloaded thread would otherwise sign only for peers that have stopped waiting.
@@ -426,9 +493,9 @@ std::unique_ptr<Connection> Connector::remove_attempt(Attempt& attempt) {
   return connection;
 }
 
-void Connector::close_attempt(Attempt& attempt) {
+FileDescriptor Connector::close_attempt(Attempt& attempt) {
   closed_connections_.push_back(remove_attempt(attempt));
-  closed_connections_.back()->close();
+  return closed_connections_.back()->close();
 }
 
 void Connector::run_timers() {

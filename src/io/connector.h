@@ -32,6 +32,8 @@ class Connector {
     // together with the end of the handshake.
     virtual void handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
                                   std::unique_ptr<Connection> connection, ByteView frames) = 0;
+    // Passes an incoming shared connection to a multiplexer, or closes it if there is none.
+    virtual void hand_over_connection(NodeId initiator, FileDescriptor socket) = 0;
     [[nodiscard]] virtual bool is_connected(Endpoint peer, Incarnation incarnation) const = 0;
     virtual void handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) = 0;
   };
@@ -42,6 +44,8 @@ class Connector {
   // The connector's address is the token of `listener` in the poller.
   Status start_listening(FileDescriptor listener);
   void set_address(NodeId node, const std::string& host, std::uint16_t port);
+  // See Transport.
+  void set_remote_site_key(const std::string& key);
 
   // Connects to `peer` after its backoff, unless an attempt is under way. The observer receives one
   // result, possibly before this returns.
@@ -56,8 +60,11 @@ class Connector {
   [[nodiscard]] Duration get_max_silence() const;
 
   void accept_connections();
-  // Advances the oldest handshakes of the ready `connections`, and reorders that span. Events are
-  // level-triggered, so the others continue in a later iteration.
+  // Continues with an incoming connection that another thread has accepted.
+  void adopt_connection(FileDescriptor socket);
+  // Advances the oldest handshakes of the ready `connections`, those of the cluster's own processes
+  // first, and reorders that span. Events are level-triggered, so the others continue in a later
+  // iteration.
   void handle_events(std::span<Connection*> connections);
   // Call after the events of each iteration.
   void run_timers();
@@ -80,6 +87,8 @@ class Connector {
     Incarnation claimant;  // Of the dialed peer's Claim when the attempt began.
     TimePoint start_time;
     TimePoint event_time;  // Of the last event that was handled, or else the start.
+    bool has_priority =
+        false;  // It is outgoing, or comes from the host of a node or the arbitrator.
   };
 
   struct Dial {
@@ -108,6 +117,8 @@ class Connector {
 
   Result<Attempt*> add_attempt(FileDescriptor socket, const SocketAddress& address,
                                std::optional<Endpoint> dialed_peer);
+  // Returns false if the socket cannot be polled.
+  bool add_incoming_attempt(FileDescriptor socket, const SocketAddress& address);
   void handle_event(Connection& connection);
   void record_handshake_delay(Duration delay);
   Status advance_attempt(Attempt& attempt);
@@ -121,7 +132,7 @@ class Connector {
   bool handle_challenge(const Attempt& attempt);
   void fail_attempt(Attempt& attempt, const Status& status);
   std::unique_ptr<Connection> remove_attempt(Attempt& attempt);
-  void close_attempt(Attempt& attempt);
+  FileDescriptor close_attempt(Attempt& attempt);
   void evict_oldest_incoming();
 
   LoopContext& context_;
@@ -131,6 +142,9 @@ class Connector {
   Resolver resolver_;
   std::map<NodeId, HostPort> addresses_;
   std::set<NodeId> known_nodes_;  // Those of set_address. The others have stated their addresses.
+  // By key, because a handshake may still use an earlier one.
+  std::map<std::string, Authenticator> site_authenticators_;
+  Authenticator* site_authenticator_ = nullptr;
   std::map<Endpoint, Dial> dials_;
   std::map<Endpoint, AddressSelector> address_selectors_;
   std::map<Endpoint, Claim> claims_;

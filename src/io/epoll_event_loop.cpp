@@ -1,6 +1,10 @@
 #include "io/epoll_event_loop.h"
 
+#include <sched.h>
+
 #include <thread>
+
+#include "common/prefetch.h"
 
 namespace tessdb {
 namespace {
@@ -9,15 +13,32 @@ namespace {
 // waiting.
 constexpr Duration kPausedInputSleep = 100us;
 
+// The frames are in the cache of another core, and the address of each depends on the last one.
+void prefetch_batches(std::span<const Mailbox::Batch> batches) {
+  constexpr std::size_t kMaxTotalSize = 32 * kKiB;
+  constexpr std::size_t kMaxBatchSize = 8 * kKiB;
+  std::size_t total_size = 0;
+  for (auto batch = batches.begin(); batch != batches.end() && total_size < kMaxTotalSize;
+       ++batch) {
+    const std::size_t size = std::min(batch->frames.size(), kMaxBatchSize);
+    if (size > 0) {
+      prefetch_memory(batch->frames.data(), size);
+    }
+    total_size += size;
+  }
+}
+
 }  // namespace
 
 EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIdentity& identity,
                                Poller poller)
-    : context_{identity.endpoint, identity.incarnation, options.settings, options.authenticator,
-               std::move(poller)},
+    : context_{identity.endpoint,     identity.incarnation, options.settings,
+               options.authenticator, std::move(poller),    options.multiplexer_count},
       mailbox_(options.mailboxes.at(options.lane)),
+      congestion_pacer_(options.congestion_pacer),
       links_(context_, pacer_, options.mailboxes),
       idle_strategy_(options.is_worker ? IdleStrategy(options.settings) : IdleStrategy()),
+      shared_loops_(options.shared_loops),
       is_worker_(options.is_worker),
       actor_deadline_(read_clock()),
       iteration_count_(
@@ -27,13 +48,23 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
           "Reads of clients that waited for a later iteration of a saturated thread")),
       flush_interval_(context_.metrics.get_gauge(
           "flush_interval_microseconds",
-          "Time between writes to a remote connection; 0 unless saturated")),
+          "Time between writes to a remote connection; 0 unless saturated or congested")),
       busy_nanoseconds_(
           context_.metrics.get_counter("loop_busy_nanoseconds_total",
                                        "Time that the thread spent neither sleeping nor polling")),
       polling_nanoseconds_(context_.metrics.get_counter("loop_polling_nanoseconds_total",
                                                         "Time that the thread polled for input")) {
   context_.now = actor_deadline_;
+  if (context_.self.is_client() || (is_worker_ && options.multiplexer_count > 0)) {
+    channels_.emplace(
+        *this,
+        ChannelOptions{context_.self, options.multiplexer_count,
+                       static_cast<std::uint32_t>(context_.incarnation.value), options.settings},
+        context_.metrics);
+  }
+  if (is_worker_) {
+    mailbox_->set_receiver_waiting(false);
+  }
 }
 
 Result<std::unique_ptr<EpollEventLoop>> EpollEventLoop::create(EventLoopOptions options) {
@@ -50,16 +81,34 @@ Result<std::unique_ptr<EpollEventLoop>> EpollEventLoop::create(EventLoopOptions 
   return loop;
 }
 
-void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
-  links_.set_actor(actor);
+void EpollEventLoop::flush() {
+  if (channels_) {
+    channels_->flush();
+  }
   links_.flush();
-  const std::span<const epoll_event> events = wait_for_events(max_wait);
+}
+
+void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
+  if (channels_) {
+    channels_->set_actor(actor);
+  }
+  run_iteration(channels_ ? *channels_ : actor, max_wait);
+}
+
+void EpollEventLoop::run_iteration(Actor& actor, Duration max_wait) {
+  links_.set_actor(actor);
+  flush();
+  wait_for_input(max_wait);
   const TimePoint start_time = context_.now = read_clock();
   links_.revalidate_peers();
-  if (!events.empty()) {
+  if (const bool is_signaled = mailbox_->is_signaled(); is_signaled || !events_.empty()) {
     const std::int64_t frame_count = links_.get_received_frame_count();
-    read_ready_links(events);
-    handle_events(events, actor);
+    read_ready_links();
+    if (is_signaled) {
+      had_only_paused_input_ = false;
+      deliver_local_frames(actor);
+    }
+    handle_events();
     idle_strategy_.record_batch(start_time, links_.get_received_frame_count() - frame_count);
     context_.now = read_clock();
   }
@@ -68,8 +117,13 @@ void EpollEventLoop::run_once(Actor& actor, Duration max_wait) {
   links_.flush();
   links_.release_closed_links();
   context_.arena.clear();
-  local_batches_.clear();
+  links_.release_batches(local_batches_);
   iteration_count_.add();
+  if (shared_loops_ != nullptr) {
+    using enum SharedLoops::WorkerState;
+    shared_loops_->run_due_loops(context_.self.lane, read_clock(),
+                                 idle_strategy_.is_polling() ? kPollsWhenIdle : kSleepsWhenIdle);
+  }
   const TimePoint end_time = read_clock();
   busy_nanoseconds_.add((end_time - start_time).count());
   pacer_.record_iteration(is_worker_ ? start_time : end_time, end_time);
@@ -90,15 +144,42 @@ void EpollEventLoop::send_remaining_frames(Duration timeout) {
   }
 }
 
-std::span<const epoll_event> EpollEventLoop::wait_for_events(Duration max_wait) {
+void EpollEventLoop::wait_for_input(Duration max_wait) {
   if (std::exchange(had_only_paused_input_, false)) {
     std::this_thread::sleep_for(kPausedInputSleep);
   }
   if (max_wait <= 0ns) {
-    return context_.poller.wait_for_events(0ns);
+    poll_input();
+  } else {
+    idle_strategy_.wait_for_input(*this, get_next_deadline(), max_wait);
   }
-  const TimePoint deadline = get_next_deadline();
-  return idle_strategy_.wait_for_events(context_.poller, deadline, max_wait);
+}
+
+bool EpollEventLoop::poll_input() {
+  events_ = context_.poller.wait_for_events(0ns);
+  return !events_.empty() || mailbox_->is_signaled();
+}
+
+void EpollEventLoop::use_idle_time(TimePoint now) {
+  if (shared_loops_ != nullptr) {
+    shared_loops_->run_due_loops(context_.self.lane, now, SharedLoops::WorkerState::kIdle);
+  }
+  if (!mailbox_->is_signaled()) {
+    sched_yield();  // Any other runnable thread takes precedence over polling.
+  }
+}
+
+void EpollEventLoop::sleep_until_input(Duration timeout) {
+  mailbox_->set_receiver_waiting(true);
+  if (mailbox_->is_signaled()) {
+    timeout = 0ns;
+  } else if (shared_loops_ != nullptr) {
+    shared_loops_->record_sleep(context_.self.lane);
+  }
+  events_ = context_.poller.wait_for_events(timeout);
+  if (is_worker_) {
+    mailbox_->set_receiver_waiting(false);
+  }
 }
 
 Connection* EpollEventLoop::find_connection(const epoll_event& event) {
@@ -108,12 +189,14 @@ Connection* EpollEventLoop::find_connection(const epoll_event& event) {
              : static_cast<Connection*>(token);
 }
 
-void EpollEventLoop::read_ready_links(std::span<const epoll_event> events) {
-  for (const epoll_event& event : events) {
+void EpollEventLoop::read_ready_links() {
+  // The windows of channels limit the clients of a multiplexer.
+  const bool limits_clients = !is_multiplexer_lane(context_.self.lane);
+  for (const epoll_event& event : events_) {
     Connection* connection = find_connection(event);
     if (connection != nullptr && connection->get_link() != nullptr && event.events != EPOLLOUT) {
-      read_scheduler_.add_ready_connection(*connection,
-                                           connection->get_link()->endpoint.is_client());
+      read_scheduler_.add_ready_connection(
+          *connection, limits_clients && connection->get_link()->endpoint.is_client());
     }
   }
   const std::size_t postponed_count = read_scheduler_.start_reads(context_.batch, context_.arena);
@@ -121,18 +204,18 @@ void EpollEventLoop::read_ready_links(std::span<const epoll_event> events) {
   if (postponed_count > 0) {
     pacer_.record_input_backlog();
   }
-  had_only_paused_input_ = postponed_count == events.size();
+  had_only_paused_input_ = postponed_count == events_.size();
   context_.batch.submit();
 }
 
-void EpollEventLoop::handle_events(std::span<const epoll_event> events, Actor& actor) {
+void EpollEventLoop::handle_events() {
   Connector& connector = links_.get_connector();
-  for (const epoll_event& event : events) {
+  for (const epoll_event& event : events_) {
     Connection* connection = find_connection(event);
-    if (event.data.ptr == mailbox_.get()) {
-      deliver_local_frames(actor);
-    } else if (connection == nullptr) {
-      connector.accept_connections();
+    if (connection == nullptr) {
+      if (event.data.ptr == &connector) {
+        connector.accept_connections();
+      }
     } else if (Link* link = connection->get_link()) {
       links_.handle_event(*link, event.events);
     } else if (connection->is_open()) {
@@ -147,7 +230,11 @@ void EpollEventLoop::handle_events(std::span<const epoll_event> events, Actor& a
 
 void EpollEventLoop::deliver_local_frames(Actor& actor) {
   mailbox_->take_batches(local_batches_);
-  for (const Mailbox::Batch& batch : local_batches_) {
+  prefetch_batches(local_batches_);
+  for (Mailbox::Batch& batch : local_batches_) {
+    if (batch.socket.is_open()) {
+      links_.get_connector().adopt_connection(std::move(batch.socket));
+    }
     ByteView frames = batch.frames.get_view();
     while (const std::optional<Frame> frame = consume_frame(frames)) {
       actor.handle_message({.sender = {context_.self.node, batch.sender},

@@ -8,14 +8,13 @@
 
 namespace tessdb {
 
-// A client uses the IDs from this one up to, but excluding, kClientNodeId for seed addresses. A
-// connection to such an ID accepts whichever node or arbitrator listens at its address.
-inline constexpr NodeId kFirstSeedNodeId{0xF000};
-
 // Hosts one Actor behind a TCP Transport. Only wake is thread-safe; the other methods may be called
 // from any one thread at a time. The actor is called only from within run_once.
 class EventLoop : public Transport {
  public:
+  // Returns the transport for the actor. Unlike the loop itself, it may share connections.
+  virtual Transport& get_transport() { return *this; }
+
   // Runs one iteration: flushes; waits until input arrives, wake is called, get_next_deadline
   // passes or `max_wait` elapses; delivers messages and link failures; calls Actor::poll; and
   // flushes again. A `max_wait` of zero never blocks, and Duration::max() sets no limit.

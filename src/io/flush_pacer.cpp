@@ -26,6 +26,9 @@ void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
   busy_time_ += end_time - start_time;
   if (const Duration period = end_time - period_start_; period >= kControlPeriod) {
     adjust_interval(period);
+    if (congestion_ != nullptr) {
+      congestion_->add_paced_flushes(flush_count_);
+    }
     period_start_ = end_time;
     longest_peer_interval_ = 0ns;
     busy_time_ = 0ns;

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "common/settings/network.h"
+#include <algorithm>
+
+#include "io/congestion_pacer.h"
 
 namespace tessdb {
 
@@ -11,8 +13,11 @@ namespace tessdb {
 // falls to zero while it keeps up. See journal/scaling.md. Not thread-safe.
 class FlushPacer {
  public:
-  explicit FlushPacer(const NetworkSettings& settings)
-      : max_interval_(settings.max_flush_interval), min_flush_rate_(settings.min_flush_rate) {}
+  // The interval is at least that of `congestion`, which may be null and must outlive this object.
+  explicit FlushPacer(const NetworkSettings& settings, CongestionPacer* congestion = nullptr)
+      : max_interval_(settings.max_flush_interval),
+        min_flush_rate_(settings.min_flush_rate),
+        congestion_(congestion) {}
 
   // Counts a write that a longer interval could have postponed, to a peer that asks for
   // `peer_interval`.
@@ -21,15 +26,23 @@ class FlushPacer {
   void record_input_backlog() { ++backlog_count_; }
   void record_iteration(TimePoint start_time, TimePoint end_time);
 
-  [[nodiscard]] Duration get_interval() const { return interval_; }
+  [[nodiscard]] Duration get_interval() const {
+    return std::max(interval_, get_congestion_interval());
+  }
+  [[nodiscard]] Duration get_congestion_interval() const {
+    return congestion_ != nullptr ? congestion_->get_interval() : 0ns;
+  }
   // Includes the intervals of the peers that were recently written to.
-  [[nodiscard]] Duration get_longest_interval() const { return longest_interval_; }
+  [[nodiscard]] Duration get_longest_interval() const {
+    return std::max(longest_interval_, get_congestion_interval());
+  }
 
  private:
   void adjust_interval(Duration period);
 
   Duration max_interval_;
   std::uint32_t min_flush_rate_;
+  CongestionPacer* congestion_;
   Duration interval_{};
   Duration longest_interval_{};
 

@@ -35,6 +35,7 @@ TEST_F(FlushPacerTest, PacesOnlyWhileFlushesSaturateTheThread) {
 TEST_F(FlushPacerTest, BusyThreadWithShortIterationsIsNotPaced) {
   for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 200us) {
     pacer_.record_paced_flush(0ns);
+    pacer_.record_paced_flush(0ns);
     pacer_.record_iteration(now_, now_ + 200us);
   }
   EXPECT_EQ(pacer_.get_interval(), 0ns);
@@ -43,6 +44,7 @@ TEST_F(FlushPacerTest, BusyThreadWithShortIterationsIsNotPaced) {
 TEST_F(FlushPacerTest, BusyThreadThatLeavesRequestsUnreadIsPaced) {
   for (const Duration busy_time : {200us, 100us}) {
     for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 200us) {
+      pacer_.record_paced_flush(0ns);
       pacer_.record_paced_flush(0ns);
       pacer_.record_input_backlog();
       pacer_.record_iteration(now_, now_ + busy_time);

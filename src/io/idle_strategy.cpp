@@ -1,7 +1,5 @@
 #include "io/idle_strategy.h"
 
-#include <sched.h>
-
 #include <thread>
 
 namespace tessdb {
@@ -16,31 +14,33 @@ constexpr std::int64_t kFullIntervalFrameCount = 4;
 
 }  // namespace
 
-std::span<const epoll_event> IdleStrategy::wait_for_events(Poller& poller, TimePoint deadline,
-                                                           Duration max_wait) {
+void IdleStrategy::wait_for_input(InputSource& source, TimePoint deadline, Duration max_wait) {
   TimePoint now = read_clock();
   if (next_batch_time_ >= now + kMinSleep) {
     std::this_thread::sleep_until(next_batch_time_);
     now = read_clock();
   }
   const Duration timeout = std::min(std::max(deadline, now) - now, max_wait);
-  if (max_poll_duration_ == 0ns || timeout == 0ns) {
-    return poller.wait_for_events(timeout);
+  if (timeout == 0ns) {
+    source.poll_input();
+    return;
+  }
+  if (max_poll_duration_ == 0ns) {
+    return source.sleep_until_input(timeout);
   }
   const Duration poll_duration = is_polling() ? std::min(timeout, max_poll_duration_) : 0ns;
-  std::span<const epoll_event> events;
+  bool has_input = false;
   Duration wait{};
-  while (wait < poll_duration && (events = poller.wait_for_events(0ns)).empty()) {
-    sched_yield();  // Any other runnable thread takes precedence over polling.
+  while (wait < poll_duration && !(has_input = source.poll_input())) {
+    source.use_idle_time(now + wait);
     wait = read_clock() - now;
   }
   polling_time_ += wait;
-  if (events.empty()) {
-    events = poller.wait_for_events(timeout - wait);
+  if (!has_input && wait < timeout) {
+    source.sleep_until_input(timeout - wait);
     wait = read_clock() - now;
   }
   record_wait(wait);
-  return events;
 }
 
 void IdleStrategy::record_batch(TimePoint start_time, std::int64_t frame_count) {

@@ -5,6 +5,18 @@
 
 namespace tessdb {
 
+class InputSource {
+ public:
+  virtual ~InputSource() = default;
+
+  // Returns true if there is input. Never blocks.
+  virtual bool poll_input() = 0;
+  // Called between two calls of poll_input.
+  virtual void use_idle_time(TimePoint now) = 0;
+  // May return early.
+  virtual void sleep_until_input(Duration timeout) = 0;
+};
+
 // Decides how a worker waits. Waking a sleeping thread costs tens of microseconds on a virtual
 // machine, both in latency and in CPU time.
 //
@@ -20,10 +32,8 @@ class IdleStrategy {
         max_batch_interval_(settings.batch_interval),
         mean_wait_(max_poll_duration_) {}
 
-  // Waits until get_next_batch_time. Then waits for events until `deadline`, for at most
-  // `max_wait`.
-  std::span<const epoll_event> wait_for_events(Poller& poller, TimePoint deadline,
-                                               Duration max_wait);
+  // Waits until get_next_batch_time. Then waits for input until `deadline`, for at most `max_wait`.
+  void wait_for_input(InputSource& source, TimePoint deadline, Duration max_wait);
 
   void record_batch(TimePoint start_time, std::int64_t frame_count);
   void record_wait(Duration wait);

@@ -1,5 +1,6 @@
 #include "io/link_table.h"
 
+#include "channel/messages.h"
 #include "security/session_messages.h"
 
 namespace tessdb {
@@ -10,15 +11,12 @@ constexpr Duration kDeliveryCheckInterval = 200ms;
 constexpr int kMaxRetransmissionTimeoutCount = 2;
 // Pacing would not reduce the cost of a batch of this size.
 constexpr std::size_t kFullBatchSize = 48 * kKiB;
+// On a congested host, even immediate frames wait for this fraction of the flush interval. A
+// replica would otherwise get a packet for each one that arrives on any other link.
+constexpr int kUrgentIntervalDivisor = 8;
+constexpr Duration kMaxUrgentInterval = 2ms;
 // A deferred frame for another thread starts a new batch instead of reallocating one of this size.
 constexpr std::size_t kMaxExtendedBatchSize = 4 * kKiB;
-
-bool is_permitted(MessageFamily family, Endpoint sender) {
-  if (sender.is_client()) {
-    return family == MessageFamily::kClient || family == MessageFamily::kAdmin;
-  }
-  return family != MessageFamily::kSession && family != MessageFamily::kLocal;
-}
 
 Status make_frame_error(const Frame& frame, Endpoint sender) {
   if (frame.type == SessionRejection::kType) {
@@ -27,6 +25,8 @@ Status make_frame_error(const Frame& frame, Endpoint sender) {
   return make_error(ErrorCode::kPermissionDenied, "{} may not send a frame of type {:#06x}",
                     describe_process(sender.node), static_cast<unsigned>(frame.type));
 }
+
+bool carries_requests(Lane lane) { return is_worker_lane(lane) || is_multiplexer_lane(lane); }
 
 std::size_t count_queued_bytes(const Link& link) {
   return link.connection ? link.connection->get_queued_bytes() : link.pending_frames.size();
@@ -77,9 +77,11 @@ Buffer& LinkTable::get_send_buffer(Endpoint receiver, Urgency urgency) {
     }
     link = &create_link(receiver);
   }
-  if (urgency == Urgency::kImmediate) {
+  const bool is_immediate = urgency == Urgency::kImmediate;
+  if (is_immediate && (pacer_.get_congestion_interval() == 0ns || !link->connection)) {
     schedule_flush(*link);
-  } else if (urgency == Urgency::kPaced) {
+  } else if (urgency != Urgency::kDeferred) {
+    link->has_urgent_frames |= is_immediate;
     if (!std::exchange(link->has_paced_frames, true)) {
       paced_links_.push_back(link);
     }
@@ -89,7 +91,23 @@ Buffer& LinkTable::get_send_buffer(Endpoint receiver, Urgency urgency) {
   } else if (link->mailbox != nullptr && link->pending_frames.size() >= kMaxExtendedBatchSize) {
     link->mailbox->add_batch({context_.self.lane, std::exchange(link->pending_frames, Buffer())});
   }
-  return link->connection ? link->connection->get_send_buffer() : link->pending_frames;
+  if (link->connection) {
+    return link->connection->get_send_buffer();
+  }
+  if (link->pending_frames.capacity() == 0 && link->mailbox != nullptr &&
+      carries_requests(receiver.lane)) {
+    link->pending_frames = batch_buffers_.acquire_buffer(link->last_batch_size);
+  }
+  return link->pending_frames;
+}
+
+void LinkTable::release_batches(std::vector<Mailbox::Batch>& batches) {
+  if (carries_requests(context_.self.lane)) {
+    for (Mailbox::Batch& batch : batches) {
+      batch_buffers_.release_buffer(std::move(batch.frames));
+    }
+  }
+  batches.clear();
 }
 
 std::size_t LinkTable::get_queued_bytes(Endpoint receiver) const {
@@ -133,21 +151,21 @@ void LinkTable::close_link(Endpoint peer) {
   links_.erase(peer);
 }
 
-void LinkTable::reset_link(Endpoint peer) {
+bool LinkTable::reset_link(Endpoint peer) {
   Link* link = find_link(peer);
   if (link == nullptr) {
-    return;
+    return false;
   }
   if (link->connection) {
-    if (!get_delivery_state(link->connection->get_socket())
-             .is_progressing(connector_.get_max_silence())) {
-      close_link(peer);
+    if (get_delivery_state(link->connection->get_socket())
+            .is_progressing(connector_.get_max_silence())) {
+      return false;
     }
   } else if (connector_.is_dial_progressing(peer)) {
-    link->pending_frames = Buffer();
-  } else {
-    close_link(peer);
+    return !std::exchange(link->pending_frames, Buffer()).empty();
   }
+  close_link(peer);
+  return true;
 }
 
 void LinkTable::fail_link(Link& link, const Status& status) {
@@ -201,6 +219,16 @@ void LinkTable::handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
   deliver_frames(*link, frames);
 }
 
+void LinkTable::hand_over_connection(NodeId initiator, FileDescriptor socket) {
+  if (context_.multiplexer_count == 0 || context_.self.lane != kControlLane) {
+    return;  // The initiator's view may be older than a restart with one worker.
+  }
+  const NodeId selector = initiator == kClientNodeId ? NodeId{next_client_selector_++} : initiator;
+  Mailbox& mailbox = *mailboxes_.at(select_multiplexer_lane(selector, context_.multiplexer_count));
+  mailbox.add_batch({context_.self.lane, {}, std::move(socket)});
+  mailbox.wake();
+}
+
 bool LinkTable::is_connected(Endpoint peer, Incarnation incarnation) const {
   const Link* link = find_link(peer);
   return link != nullptr && link->connection && link->peer.identity.incarnation == incarnation;
@@ -216,8 +244,8 @@ void LinkTable::handle_dial_failure(Endpoint peer, LinkFailure failure, const St
 
 void LinkTable::handle_event(Link& link, std::uint32_t events) {
   if ((events & ~EPOLLOUT) != 0) {
-    const Result<ByteView> frames = link.connection->finish_read(
-        context_.arena, link.endpoint.is_client() ? kMaxClientPayloadSize : kMaxNodePayloadSize);
+    const Result<ByteView> frames =
+        link.connection->finish_read(context_.arena, get_max_payload_size(link.endpoint));
     if (!frames.is_ok()) {
       fail_link(link, frames.get_status());
       return;
@@ -294,7 +322,12 @@ TimePoint LinkTable::get_paced_flush_time(const Link& link) const {
 void LinkTable::schedule_paced_links() {
   for (Link* link : paced_links_) {
     link->has_paced_frames = false;
-    const TimePoint flush_time = get_paced_flush_time(*link);
+    const TimePoint flush_time =
+        link->has_urgent_frames
+            ? link->last_flush_time +
+                  std::min(pacer_.get_congestion_interval() / kUrgentIntervalDivisor,
+                           kMaxUrgentInterval)
+            : get_paced_flush_time(*link);
     if (count_queued_bytes(*link) >= kFullBatchSize) {
       schedule_flush(*link);
     } else if (flush_time <= context_.now) {
@@ -307,7 +340,7 @@ void LinkTable::schedule_paced_links() {
 }
 
 void LinkTable::schedule_paced_flush(Link& link) {
-  if (link.connection && !link.has_immediate_frames) {
+  if (link.connection && !link.has_immediate_frames && !link.has_urgent_frames) {
     pacer_.record_paced_flush(link.peer_flush_interval);
   }
   schedule_flush(link);
@@ -333,6 +366,7 @@ void LinkTable::flush() {
 
 Status LinkTable::start_flush(Link& link) {
   link.has_immediate_frames = false;
+  link.has_urgent_frames = false;
   link.has_deferred_frames = false;
   const std::size_t limit = context_.settings.peer_send_buffer_bytes;
   if (link.mailbox == nullptr && count_queued_bytes(link) > limit) {
@@ -340,13 +374,15 @@ Status LinkTable::start_flush(Link& link) {
   }
   if (link.connection) {
     const Duration interval = pacer_.get_interval();
-    if (std::exchange(link.announced_flush_interval, interval) != interval) {
+    if (std::exchange(link.announced_flush_interval, interval) != interval &&
+        !link.endpoint.is_seed()) {
       append_frame(link.connection->get_send_buffer(), SessionPacing{interval});
     }
     link.last_flush_time = context_.now;
     return link.connection->start_write(context_.batch);
   }
   if (link.mailbox != nullptr) {
+    link.last_batch_size = link.pending_frames.size();
     link.mailbox->post_batch({context_.self.lane, std::exchange(link.pending_frames, Buffer())});
   } else if (!link.pending_frames.empty()) {
     context_.now = read_clock();  // A client may flush long after its last iteration.
@@ -392,7 +428,7 @@ void LinkTable::revalidate_peers() {
   }
   std::vector<Link*> connected_links;
   for (const auto& [endpoint, link] : links_) {
-    if (link->connection) {
+    if (link->connection && (context_.self.is_client() || !endpoint.is_seed())) {
       connected_links.push_back(link.get());
     }
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/batch_buffer_pool.h"
 #include "io/connector.h"
 #include "io/flush_pacer.h"
 #include "io/mailbox.h"
@@ -16,14 +17,16 @@ struct Link {
   Endpoint endpoint;
   bool is_closed = false;
   bool has_immediate_frames = false;
-  bool has_paced_frames = false;  // Since the last flush of the table.
+  bool has_paced_frames = false;   // Since the last flush of the table.
+  bool has_urgent_frames = false;  // Immediate ones that wait because the host is congested.
   bool has_deferred_frames = false;
   bool is_in_deferred_list = false;
   bool has_recent_input = false;  // Since the last delivery check.
   bool needs_delivery_check = false;
   std::unique_ptr<Connection> connection;
   Mailbox* mailbox = nullptr;
-  Buffer pending_frames;  // Used while there is no connection.
+  Buffer pending_frames;            // Used while there is no connection.
+  std::size_t last_batch_size = 0;  // Of those for `mailbox`.
   TimePoint deferred_deadline;
   TimePoint deferred_release_time;  // From then on, another link's deadline flushes this one too.
   TimePoint last_flush_time;
@@ -48,7 +51,7 @@ class LinkTable final : private Connector::Observer {
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const;
   [[nodiscard]] std::uint32_t count_lost_packets(Endpoint receiver) const;
   void close_link(Endpoint peer);
-  void reset_link(Endpoint peer);
+  bool reset_link(Endpoint peer);
   [[nodiscard]] bool has_queued_frames() const;
   [[nodiscard]] std::int64_t get_received_frame_count() const {
     return received_frame_count_.get();
@@ -56,6 +59,8 @@ class LinkTable final : private Connector::Observer {
 
   // Unless `events` is only EPOLLOUT, the caller has started and submitted a read.
   void handle_event(Link& link, std::uint32_t events);
+  // Takes the batches of this thread's mailbox once Actor::poll has returned, and clears `batches`.
+  void release_batches(std::vector<Mailbox::Batch>& batches);
   // Closes the links of peers that the authenticator no longer accepts.
   void revalidate_peers();
   // Runs the timers and reports link failures. Call before Actor::poll.
@@ -75,6 +80,7 @@ class LinkTable final : private Connector::Observer {
   Status check_admission(const AuthenticatedPeer& peer) override;
   void handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
                         std::unique_ptr<Connection> connection, ByteView frames) override;
+  void hand_over_connection(NodeId initiator, FileDescriptor socket) override;
   [[nodiscard]] bool is_connected(Endpoint peer, Incarnation incarnation) const override;
   void handle_dial_failure(Endpoint peer, LinkFailure failure, const Status& status) override;
 
@@ -108,7 +114,9 @@ class LinkTable final : private Connector::Observer {
   std::map<Endpoint, std::uint32_t> closed_loss_counts_;  // Of all earlier connections.
   std::vector<Failure> failures_;
   Buffer discarded_frames_;
+  BatchBufferPool batch_buffers_;
   Lane last_client_lane_ = 0;
+  std::uint16_t next_client_selector_ = 0;
   std::uint64_t validated_revision_ = 0;
   TimePoint deferred_deadline_ = kNever;
   TimePoint shrink_time_ = kNever;

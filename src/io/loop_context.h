@@ -14,6 +14,7 @@ struct LoopContext {
   NetworkSettings settings;
   std::shared_ptr<Authenticator> authenticator;
   Poller poller;
+  std::uint32_t multiplexer_count = 0;  // Of the process.
   SocketBatch batch{settings.use_io_uring};
   InputArena arena;
   MetricRegistry metrics;

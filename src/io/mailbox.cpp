@@ -13,8 +13,22 @@ Result<std::shared_ptr<Mailbox>> Mailbox::create() {
 }
 
 void Mailbox::add_batch(Batch batch) {
+  constexpr std::size_t kMaxNormalBatchCount = 64;
   const std::lock_guard lock(mutex_);
+  // Flow control counts the bytes of a backlog, not the capacity of its reused buffers.
+  if (batches_.size() >= kMaxNormalBatchCount && batch.frames.capacity() > 4 * batch.frames.size())
+      [[unlikely]] {
+    const Buffer frames = std::exchange(batch.frames, {});
+    batch.frames.append(frames.get_view());
+  }
   batches_.push_back(std::move(batch));
+}
+
+void Mailbox::post_batch(Batch batch) {
+  add_batch(std::move(batch));
+  if (!is_signaled_.exchange(true) && is_receiver_waiting_) {
+    eventfd_write(event_.get(), 1);
+  }
 }
 
 void Mailbox::wake() {

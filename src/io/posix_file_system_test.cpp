@@ -1,6 +1,10 @@
 #include "io/posix_file_system.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <thread>
 
 #include "security/test_credentials.h"
 
@@ -19,6 +23,13 @@ TEST_F(PosixFileSystemTest, LocksTheDirectory) {
   EXPECT_TRUE(open_posix_file_system(directory_).is_ok());
 }
 
+TEST_F(PosixFileSystemTest, MeasuresTheSpaceOfItsFileSystem) {
+  const DiskSpace space = file_system_->measure_space().value();
+  EXPECT_EQ(space.total_bytes, std::filesystem::space(directory_).capacity);
+  EXPECT_GT(space.available_bytes, 0);
+  EXPECT_LE(space.available_bytes, space.total_bytes);
+}
+
 TEST_F(PosixFileSystemTest, CreatesAPrivateDirectory) {
   EXPECT_EQ(std::filesystem::status(directory_).permissions(), std::filesystem::perms::owner_all);
 }
@@ -33,6 +44,51 @@ TEST_F(PosixFileSystemTest, SharedMemoryOutlivesTheFileSystemAndBelongsToOneDire
   EXPECT_TRUE(shared_memory.rename_file("a", "b").is_ok());
   EXPECT_THAT(*shared_memory.list_files(), testing::Contains("b"));
   EXPECT_TRUE(shared_memory.remove_file("b").is_ok());
+}
+
+TEST_F(PosixFileSystemTest, MappingKeepsItsContentsWhenItGrowsAndShrinks) {
+  FileSystem& shared_memory = *file_system_->get_shared_memory();
+  std::unique_ptr<File> file = *shared_memory.open_file("mapped", {.create = true});
+  file->resize_mapping(kDiskBlockSize)->front() = 'a';
+  (*file->resize_mapping(4 * kMiB))[kDiskBlockSize] = 'b';
+  EXPECT_EQ(file->resize_mapping(2 * kDiskBlockSize)->front(), 'a');
+  EXPECT_TRUE(file->sync().is_ok());
+  file = *shared_memory.open_file("mapped", {});
+  std::string contents(kMiB, '\0');
+  EXPECT_EQ(*file->read_at(0, contents), 2 * kDiskBlockSize);
+  EXPECT_EQ(contents[kDiskBlockSize], 'b');
+  EXPECT_TRUE(shared_memory.remove_file("mapped").is_ok());
+}
+
+TEST_F(PosixFileSystemTest, SharedMemoryRejectsCopiesAndLaterChanges) {
+  namespace fs = std::filesystem;
+  FileSystem& shared_memory = *file_system_->get_shared_memory();
+  struct stat directory {};
+  ASSERT_EQ(stat(directory_.c_str(), &directory), 0);
+  const std::string prefix =
+      fmt::format("/dev/shm/tessdb-{}-{}.", directory.st_dev, directory.st_ino);
+  const std::array names = {"original", "overwritten", "replaced", "edited"};
+  for (const char* name : names) {
+    ASSERT_TRUE((*shared_memory.open_file(name, {.create = true}))->write_at(0, "text").is_ok());
+  }
+  const std::unique_ptr<File> mapped = *shared_memory.open_file("original", {.create = true});
+  const std::span<char> memory = *mapped->resize_mapping(kMiB);
+  fs::copy_file(prefix + "replaced", prefix + "copy");
+  fs::rename(prefix + "copy", prefix + "replaced");
+  fs::copy_file(prefix + "overwritten", directory_ + "copy");
+  const fs::file_time_type write_time = fs::last_write_time(prefix + "overwritten");
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  fs::copy_file(directory_ + "copy", prefix + "overwritten", fs::copy_options::overwrite_existing);
+  fs::last_write_time(prefix + "overwritten", write_time);
+  std::ofstream(prefix + "edited", std::ios::app) << "more";
+  memory.back() = 'x';
+  EXPECT_TRUE(mapped->sync().is_ok());
+  for (const std::string name : names) {
+    EXPECT_EQ(shared_memory.open_file(name, {}).get_code(),
+              name == "original" ? ErrorCode::kOk : ErrorCode::kCorruption)
+        << name;
+    EXPECT_TRUE(shared_memory.remove_file(name).is_ok());
+  }
 }
 
 TEST_F(PosixFileSystemTest, CreatesRenamesAndRemovesFiles) {

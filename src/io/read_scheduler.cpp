@@ -16,12 +16,12 @@ struct ReadLimits {
 };
 
 constexpr ReadLimits kNodeLimits{3 * kMiB, 32 * kKiB, 256 * kKiB};
-constexpr ReadLimits kClientLimits{128 * kKiB, kKiB, ReadScheduler::kClientReadTarget};
+constexpr ReadLimits kClientLimits{128 * kKiB, kKiB, kClientReadTarget};
 
 // Returns how many of the first `clients` reach the target, if each has as much input as last time.
 std::size_t count_within_target(std::span<Connection*> clients) {
   std::size_t count = 0;
-  for (std::size_t size = 0; count < clients.size() && size < ReadScheduler::kClientReadTarget;) {
+  for (std::size_t size = 0; count < clients.size() && size < kClientReadTarget;) {
     size += clients[count++]->get_last_read_size();
   }
   return count;

@@ -15,9 +15,6 @@ namespace tessdb {
 // the clients' send windows see it. Not thread-safe.
 class ReadScheduler {
  public:
-  // The client input that one iteration aims for.
-  static constexpr std::size_t kClientReadTarget = 32 * kKiB;
-
   void add_ready_connection(Connection& connection, bool is_client) {
     (is_client ? clients_ : nodes_).push_back(&connection);
   }

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -63,6 +64,15 @@ Result<AddressList> look_up_host(const std::string& host) {
   TESSDB_ASSIGN_OR_RETURN(addresses, resolve_addresses(host));
   AddressCache::get_instance().store_address(host, addresses);
   return addresses;
+}
+
+bool is_address_of_host(const SocketAddress& address, const std::string& host) {
+  if (const std::optional<SocketAddress> numeric = parse_numeric_address(host)) {
+    return numeric->has_same_host(address);
+  }
+  return std::ranges::any_of(
+      AddressCache::get_instance().find_address(host).value_or(AddressList{}),
+      [&](const SocketAddress& known) { return known.has_same_host(address); });
 }
 
 void prefetch_addresses(const std::set<std::string>& hosts) {

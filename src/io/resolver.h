@@ -16,6 +16,10 @@ namespace tessdb {
 // process. Thread-safe.
 Result<AddressList> look_up_host(const std::string& host);
 
+// Returns true if `host` is `address`, or that is among its last known addresses. Ignores the port,
+// and starts no lookup. Thread-safe.
+bool is_address_of_host(const SocketAddress& address, const std::string& host);
+
 // Looks up `hosts` in parallel, and blocks until half of them have an address or all lookups have
 // ended. A client calls it before its timeouts start, which are shorter than that of a name server.
 void prefetch_addresses(const std::set<std::string>& hosts);

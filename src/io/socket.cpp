@@ -184,11 +184,14 @@ Status finish_connect(const FileDescriptor& socket, const SocketAddress& address
   return error == 0 ? Status() : make_socket_error("connect to", address, error);
 }
 
-bool is_connected(const FileDescriptor& socket) {
+std::optional<SocketAddress> get_peer_address(const FileDescriptor& socket) {
   SocketAddress address;
   socklen_t size = sizeof(address);
-  return getpeername(socket.get(), &address.generic, &size) == 0;
+  return getpeername(socket.get(), &address.generic, &size) == 0 ? std::optional(address)
+                                                                 : std::nullopt;
 }
+
+bool is_connected(const FileDescriptor& socket) { return get_peer_address(socket).has_value(); }
 
 bool is_readable(const FileDescriptor& socket) { return has_event(socket, POLLIN); }
 

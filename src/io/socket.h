@@ -31,6 +31,11 @@ using AddressList = std::vector<SocketAddress>;
 
 // Returns "ADDRESS:PORT", with an IPv6 address in brackets.
 std::string to_string(const SocketAddress& address);
+// Likewise without the port.
+inline std::string format_host(const SocketAddress& address) {
+  const std::string text = to_string(address);
+  return text.substr(0, text.rfind(':'));
+}
 
 // Returns std::nullopt unless `host` is a numeric address. Never blocks.
 std::optional<SocketAddress> parse_numeric_address(const std::string& host);
@@ -44,6 +49,8 @@ bool is_local_address(const SocketAddress& address);
 
 Result<FileDescriptor> open_listener(const SocketAddress& address);
 SocketAddress get_local_address(const FileDescriptor& socket);
+// Returns std::nullopt unless `socket` is connected.
+std::optional<SocketAddress> get_peer_address(const FileDescriptor& socket);
 // Returns a descriptor that is not open if no connection is pending.
 Result<FileDescriptor> accept_connection(const FileDescriptor& listener,
                                          SocketAddress& peer_address);

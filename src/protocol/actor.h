@@ -7,28 +7,47 @@
 #include "common/ids.h"
 #include "common/metrics.h"
 #include "common/time.h"
+#include "protocol/access.h"
 #include "protocol/frame.h"
 
 namespace tessdb {
 
-// A lane identifies an actor in its process. Lanes below kFirstDiskLane listen on the process's
-// port plus the lane. Disk lanes are reachable only from their own process and may block.
+class FileSystem;
+
+// A lane identifies an actor in its process. The control lane and the workers listen on the
+// process's port plus the lane. Multiplexers own the connections that workers share; other
+// processes address all of them as the first. Disk lanes are reachable only from their own process
+// and may block.
 using Lane = std::uint32_t;
 inline constexpr Lane kControlLane = 0;
 inline constexpr Lane kFirstWorkerLane = 1;
+inline constexpr Lane kFirstMultiplexerLane = 900;
 inline constexpr Lane kFirstDiskLane = 1000;
 inline constexpr Lane kVoterStoreLane = kFirstDiskLane;
 inline constexpr Lane kWitnessStoreLane = kFirstDiskLane + 1;
 inline constexpr Lane kFirstDurabilityLane = kFirstDiskLane + 2;
 
+constexpr bool is_worker_lane(Lane lane) {
+  return lane >= kFirstWorkerLane && lane < kFirstMultiplexerLane;
+}
+constexpr bool is_multiplexer_lane(Lane lane) {
+  return lane >= kFirstMultiplexerLane && lane < kFirstDiskLane;
+}
+
 // The node of a client's endpoint. Its lane is a connection number that the receiver never reuses.
 inline constexpr NodeId kClientNodeId{0xFFFF};
+
+// A client uses the IDs from this one up to, but excluding, kClientNodeId for seed addresses. A
+// connection to such an ID accepts whichever node or arbitrator listens at its address. A server
+// uses them for the other site, to which it connects as a client.
+inline constexpr NodeId kFirstSeedNodeId{0xF000};
 
 struct Endpoint {
   NodeId node;
   Lane lane = kControlLane;
 
   [[nodiscard]] bool is_client() const { return node == kClientNodeId; }
+  [[nodiscard]] bool is_seed() const { return node >= kFirstSeedNodeId && !is_client(); }
   friend constexpr auto operator<=>(const Endpoint&, const Endpoint&) = default;
   friend constexpr std::size_t hash_value(Endpoint endpoint) {
     return std::size_t{endpoint.node.value} << 32 | endpoint.lane;
@@ -45,9 +64,6 @@ inline Endpoint get_partition_endpoint(const Topology& topology, PartitionId par
                                        NodeId node) {
   return get_worker_endpoint(node, topology.get_worker_index(partition, node));
 }
-
-// What an authenticated sender may do. Each role includes the ones before it.
-enum class Role : std::uint8_t { kRead, kWrite, kGateway, kAdmin, kNode };
 
 struct Message {
   Endpoint sender;
@@ -99,6 +115,13 @@ class Transport {
 
   // Returns the longest delay of paced frames that applies to a recently used link.
   [[nodiscard]] virtual Duration get_pacing_delay() const { return 0ns; }
+  // Returns the part of it that is due to a queue of packets at this host.
+  [[nodiscard]] virtual Duration get_congestion_interval() const { return 0ns; }
+  // The control thread reports its round trip to the nearest other process, which shows that queue.
+  virtual void report_link_delay(Duration /*delay*/, TimePoint /*now*/) {}
+
+  // Returns the total time for which the thread has neither slept nor polled for input.
+  [[nodiscard]] virtual Duration get_busy_time() const { return 0ns; }
 
   // While it is paused, the frames of clients stay in their connections. They cost nothing there,
   // and the clients' send windows see them.
@@ -110,10 +133,18 @@ class Transport {
 
   // Calls close_link for a silent `peer`, which avoids TCP's retransmission backoff after a network
   // partition. It may keep a connection that is making progress, because a new one would be slower.
-  virtual void reset_link(Endpoint peer) { close_link(peer); }
+  // Returns false if no frame can have been discarded.
+  virtual bool reset_link(Endpoint peer) {
+    close_link(peer);
+    return true;
+  }
 
+  // Lets the links to the workers of one node share a connection. It affects only later links.
+  virtual void set_topology(const Topology& /*topology*/) {}
   // Sets where the control thread of `node` listens. A simulated network has no addresses.
   virtual void set_address(NodeId /*node*/, const std::string& /*host*/, std::uint16_t /*port*/) {}
+  // Sets the cluster key with which a server logs in at the other site.
+  virtual void set_remote_site_key(const std::string& /*key*/) {}
 
   template <typename M>
   void send(Endpoint receiver, const M& message,
@@ -157,8 +188,12 @@ class ProcessControl {
   virtual void set_cluster_id(ClusterId cluster_id) = 0;
   // Flushes queued frames and ends the process; with a nonzero exit code if `status` is an error.
   virtual void request_exit(Status status) = 0;
+  // Like request_exit, but a new incarnation follows.
+  virtual void request_restart() { request_exit({}); }
 
   // The defaults describe a host that is not an operating system process.
+  // Starts the char migration of the cluster's tables in the background, unless it is running.
+  virtual void request_char_migration() {}
   [[nodiscard]] virtual std::int32_t get_pid() const { return 0; }
   // Returns each metric's sum over all actors of the process.
   [[nodiscard]] virtual std::map<std::string, std::int64_t> collect_metrics() const { return {}; }
@@ -166,6 +201,9 @@ class ProcessControl {
   [[nodiscard]] virtual std::optional<ThreadProgress> get_thread_progress(Lane /*lane*/) const {
     return std::nullopt;
   }
+  // The result of get_grants changes only when that of get_users_revision does.
+  [[nodiscard]] virtual std::uint64_t get_users_revision() const { return 0; }
+  [[nodiscard]] virtual Grants get_grants(std::string_view /*user*/) const { return {}; }
   // Returns the time since 1970 at `now`. No safety argument depends on it.
   [[nodiscard]] virtual Duration get_unix_time(TimePoint now) const {
     return now.time_since_epoch();
@@ -181,6 +219,7 @@ struct ActorContext {
   Transport& transport;
   MetricRegistry& metrics;
   ProcessControl& process;
+  FileSystem* shared_memory = nullptr;  // See FileSystem::get_shared_memory.
 
   // Precondition: the actor is a worker.
   [[nodiscard]] std::uint32_t get_worker_index() const { return self.lane - kFirstWorkerLane; }
@@ -190,6 +229,7 @@ struct ActorContext {
   }
   // Gives the transport the addresses of the nodes that the configuration file does not list.
   void learn_addresses(const Topology& topology) const {
+    transport.set_topology(topology);
     for (NodeId node; node.value < topology.nodes.size(); ++node.value) {
       const NodeDescription& description = topology.get_description(node);
       if (config.find_process(node) == nullptr && !description.host.empty()) {

@@ -11,6 +11,7 @@
 #include "common/time.h"
 #include "protocol/frame.h"
 #include "protocol/placement_messages.h"
+#include "protocol/subscription_summary.h"
 
 namespace tessdb {
 
@@ -68,6 +69,9 @@ struct NodeStatus {
   // For the groups that it witnesses: whether its log continues the disk of every replica. A group
   // has no entry if that is unknown.
   std::map<GroupId, bool> witness_log_completeness;
+  Epoch protected_epoch;  // By the standby, as far as the process knows.
+  SubscriptionSummary subscriptions;
+  std::string failover_obstacle;  // Why no automatic failover is possible. The leader's counts.
 };
 
 // To a data node. It answers with a ViewNotification, if its view is newer than `known_view`, and
@@ -78,7 +82,8 @@ struct SubscribeRequest {
   ViewNumber known_view;
   // Requests an EpochNotification for each new epoch, not only when `is_serving` changes.
   bool includes_epochs = false;
-  Duration send_time{};  // On the client's monotonic clock.
+  Duration send_time{};      // On the client's monotonic clock.
+  bool knows_forks = false;  // The client reads View::forks. That of 0.4.0 does not.
 };
 
 // Always followed by an EpochNotification.
@@ -87,8 +92,8 @@ struct ViewNotification {
   View view;
 };
 
-// An epoch is lost if is_epoch_lost says so for the last view, else durable if it is at most
-// `durable`, and else pending.
+// By the last view, an epoch is unknown if is_epoch_forked, else lost if is_epoch_lost, else
+// durable if it is at most `durable`, and else pending.
 struct EpochNotification {
   static constexpr MessageType kType = make_message_type(MessageFamily::kAdmin, 4);
   bool is_serving = false;  // If false, the sender may be outdated: subscribe to another node.
@@ -98,6 +103,7 @@ struct EpochNotification {
   // request.
   std::optional<std::int64_t> cluster_microseconds{};
   Duration request_send_time{};
+  Epoch protected_epoch{};  // By the standby of the last view.
 };
 
 // To the arbitrator. Creates the cluster ID and the first view. Fails with kUnavailable, which is

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/topology.h"
 #include "protocol/frame.h"
 
 namespace tessdb {
@@ -26,6 +27,8 @@ namespace tessdb {
 using RequestId = std::uint64_t;
 using ProgramId = std::uint32_t;
 using ScanId = std::uint64_t;
+// Identifies a sliced transaction, and is lower for an older one. It is below 2^63, and 0 is none.
+using SliceOwner = std::uint64_t;
 
 inline constexpr ProgramId kInlineProgramId = 0;
 inline constexpr ProgramId kMaxProgramId = 4096;
@@ -114,13 +117,55 @@ inline constexpr std::uint8_t kReplyWhenDurableFlag = 2;  // Delays a kWrite's r
 inline constexpr std::uint8_t kReturnReadSetFlag = 4;     // Fills ExecuteReply::read_set.
 // Limits the results of the participants to kMaxResultsSize, as for a write.
 inline constexpr std::uint8_t kLimitResultsFlag = 8;
-// Permits broadcast operations. A library of 0.3.0 could not parse their row counts.
-inline constexpr std::uint8_t kAllowBroadcastFlag = 32;
+// The library of 0.4.0 also sets 32, which has no effect.
 inline constexpr std::uint8_t kSkipUniqueChecksFlag = 64;  // Only a kDryRun obeys it.
 
+enum class LeaseMode : std::uint8_t {
+  kNone,       // The request only passes the leases of its owner.
+  kShared,     // It delays the writes of younger transactions.
+  kExclusive,  // It delays all writes and leases of other owners.
+  // Likewise, for one row. The request fails with kConflict if that has an exclusive lease.
+  kExclusiveIfFree,
+};
+
+inline constexpr std::uint16_t kMaxLeaseMilliseconds = 1000;
+
+// Makes a read or dry run lease what it reads, until ReleaseLeases. A lease only prevents
+// conflicts, and a change of primary or schema ends it. Requires the role `write`.
+struct LeaseClaim {
+  [[nodiscard]] bool is_exclusive() const { return mode >= LeaseMode::kExclusive; }
+  // A lease has the age of its interactive transaction, also while its read waits for another one.
+  [[nodiscard]] std::chrono::milliseconds get_lease_age() const {
+    return std::chrono::milliseconds(mode != LeaseMode::kNone ? age_milliseconds : 0);
+  }
+
+  // Identifies one attempt of an interactive transaction, and is lower for an older transaction.
+  // It is below 2^63, and 0 means that there is no claim.
+  std::uint64_t owner = 0;
+  std::uint32_t age_milliseconds = 0;       // The time since the first attempt began.
+  std::uint16_t duration_milliseconds = 0;  // From the owner's first lease in a partition.
+  LeaseMode mode{};
+  bool is_first = false;  // The owner has no lease yet, so it can let a younger one finish.
+  // The hash_table_name of a table whose rows the transaction will probably write, or 0. It waits
+  // for the shared leases of older owners on those rows, because their writes would invalidate it.
+  std::uint32_t written_table = 0;
+};
+
+inline std::uint32_t hash_table_name(std::string_view name) { return hash_partition_key(name); }
+
+// The rarely used options of a request.
+struct RequestExtension {
+  [[nodiscard]] bool is_set() const { return lease.owner != 0 || slice_owner != 0 || is_bounded; }
+
+  LeaseClaim lease{};
+  SliceOwner slice_owner = 0;  // The write also commits its slices. Requires Role::kGateway.
+  // Instead of becoming a large request, it fails with make_unbounded_request_error.
+  bool is_bounded = false;
+};
+
 // The flags of a request and, for a resend, the time since its call began. A transaction's priority
-// in lock conflicts counts from then. The time is encoded only if it is not 0.
-struct RequestFlags {
+// in lock conflicts counts from then. The time and the extension are encoded only if set.
+struct RequestFlags : RequestExtension {
   constexpr RequestFlags(std::uint8_t bits = 0) : bits(bits) {}
   constexpr operator std::uint8_t() const { return bits; }
 
@@ -130,19 +175,28 @@ struct RequestFlags {
 
 template <>
 struct Codec<RequestFlags> {
+  static constexpr std::uint8_t kHasExtensionFlag = 0x10;
   static constexpr std::uint8_t kHasAgeFlag = 0x80;
 
-  static void write(Buffer& output, RequestFlags flags) {
-    if (flags.age_milliseconds == 0) [[likely]] {
-      return encode(output, flags.bits);
+  static void write(Buffer& output, const RequestFlags& flags) {
+    encode(output,
+           static_cast<std::uint8_t>(flags.bits | (flags.age_milliseconds != 0 ? kHasAgeFlag : 0) |
+                                     (flags.is_set() ? kHasExtensionFlag : 0)));
+    if (flags.age_milliseconds != 0) [[unlikely]] {
+      encode(output, flags.age_milliseconds);
     }
-    encode(output, static_cast<std::uint8_t>(flags.bits | kHasAgeFlag), flags.age_milliseconds);
+    if (flags.is_set()) [[unlikely]] {
+      encode(output, static_cast<const RequestExtension&>(flags));
+    }
   }
   static void read(Decoder& input, RequestFlags& flags) {
-    flags = input.read<std::uint8_t>();
-    if ((flags.bits & kHasAgeFlag) != 0) [[unlikely]] {
-      flags.bits ^= kHasAgeFlag;
+    const auto bits = input.read<std::uint8_t>();
+    flags = static_cast<std::uint8_t>(bits & ~(kHasAgeFlag | kHasExtensionFlag));
+    if ((bits & kHasAgeFlag) != 0) [[unlikely]] {
       input.read_into(flags.age_milliseconds);
+    }
+    if ((bits & kHasExtensionFlag) != 0) [[unlikely]] {
+      input.read_into(static_cast<RequestExtension&>(flags));
     }
   }
 };
@@ -171,7 +225,9 @@ struct ExecuteRequest {
   // Any concatenation of earlier ExecuteReply::read_set values. They are validated atomically with
   // the program, which may be empty. If any of those reads has changed, the status is kConflict.
   ByteView read_set;
-  std::optional<ReadTicket> read_ticket{};  // Allows an UnconfirmedReply.
+  // For a read, it allows an UnconfirmedReply. For a write, `term` is the number of a view whose
+  // groups the client confirms to be live, which a primary with that view then need not show.
+  std::optional<ReadTicket> read_ticket{};
   // For a write: the partition to which the home hands it off, in place of that of the program's
   // home operation.
   std::optional<PartitionId> decider{};
@@ -210,6 +266,13 @@ struct TermConfirmationRequest {
 struct TermConfirmation {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 23);
   ReadTicket ticket;  // With the term of the worker's group, or 0 unless the node is live in it.
+};
+
+// Ends the leases of `owner` in `partition`. It has no reply.
+struct ReleaseLeases {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 24);
+  PartitionId partition;
+  std::uint64_t owner = 0;
 };
 
 // Frees retained results when the client has no further write for `home`. It has no reply.
@@ -292,9 +355,8 @@ struct OpenScanRequest {
   Epoch epoch;
   SchemaVersion schema_version;
   std::vector<ScanTarget> targets;
-  // An encoded std::uint32_t: the milliseconds for which the scan may delay the results of
-  // transactions before it fails with kAborted. Empty, as from release 0.3.0, selects the maximum.
-  TrailingBytes fence_timeout{};
+  // For this long, the scan may delay the results of transactions before it fails with kAborted.
+  std::uint32_t fence_timeout_milliseconds = UINT32_MAX;
 };
 
 struct OpenScanReply {
@@ -374,6 +436,8 @@ struct Ping {
 
 struct Pong {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 20);
+  // The worker has had no backlog recently. Clients of protocol 4 do not read the payload.
+  bool has_idle_time = false;
 };
 
 }  // namespace tessdb

@@ -144,6 +144,9 @@ class Decoder {
  private:
   // Returns the value and its size, or 0 and SIZE_MAX if `input` does not start with a varint.
   [[gnu::noinline]] static std::pair<std::uint64_t, std::size_t> parse_varint(ByteView input) {
+    if (input.size() >= 2 && (load_unaligned<std::uint16_t>(input.data()) & 0x8080) == 0x80) {
+      return {(input[0] & 0x7F) | input[1] << 7, 2};
+    }
     constexpr std::size_t kMaxSize = 10;
     std::uint64_t value = 0;
     for (std::size_t index = 0; index < std::min(input.size(), kMaxSize); ++index) {

@@ -19,26 +19,54 @@ constexpr std::uint64_t get_epoch_offset(ClusterId cluster) {
   return ((cluster.value >> 48) + 63) / 64 * kEpochOffsetSpacing;
 }
 
-// Returns the offset of the generation of `epoch`, which belongs to `cluster`.
-constexpr std::uint64_t get_epoch_offset(ClusterId cluster, Epoch epoch) {
-  return epoch.number >= get_epoch_offset(cluster) ? get_epoch_offset(cluster) : 0;
+// Returns the ID whose offset `cluster` uses after `fork_count` forks. The library of 0.4.0 has no
+// status for forked epochs. It is told this ID, and so refuses all epochs before the last fork.
+constexpr ClusterId get_cluster_alias(ClusterId cluster, std::size_t fork_count) {
+  constexpr std::uint64_t kOffsetCount = 1023;
+  constexpr std::uint64_t kOffsetStep = 257;
+  const std::uint64_t index =
+      (get_epoch_offset(cluster) / kEpochOffsetSpacing + fork_count * kOffsetStep - 1) %
+      kOffsetCount;
+  return fork_count == 0 ? cluster : ClusterId{(index + 1) * 64 << 48 | cluster.value << 16 >> 16};
+}
+
+inline ClusterId get_cluster_alias(const View& view, std::uint32_t generation) {
+  return get_cluster_alias(view.cluster_id,
+                           std::ranges::count_if(view.forks, [&](const auto& fork) {
+                             return fork.generation < generation;
+                           }));
+}
+
+// Returns the offset of the generation of `epoch`, which belongs to the cluster of `view`.
+inline std::uint64_t get_epoch_offset(const View& view, Epoch epoch) {
+  const std::uint64_t offset = get_epoch_offset(get_cluster_alias(view, epoch.generation));
+  return epoch.number >= offset ? offset : 0;
+}
+
+inline Epoch get_first_epoch(const View& view, std::uint32_t generation) {
+  return {generation, get_epoch_offset(get_cluster_alias(view, generation)) + 1};
 }
 
 inline Epoch get_first_epoch(const View& view) {
-  return {view.get_generation(), get_epoch_offset(view.cluster_id) + 1};
+  return get_first_epoch(view, view.get_generation());
 }
 
 // Returns true if the cluster of `view`, whose durable epoch is `durable`, cannot have issued
 // `epoch`.
 inline bool is_foreign_epoch(const View& view, Epoch durable, Epoch epoch) {
   const auto covers_epoch = [&](Epoch issued) {
-    const std::uint64_t offset = get_epoch_offset(view.cluster_id, issued);
+    const std::uint64_t offset = get_epoch_offset(view, issued);
     return issued != Epoch() && epoch.number >= offset &&
            epoch.number <
                std::max(offset + kEpochOffsetSpacing, issued.number + kEpochOffsetSpacing / 2);
   };
-  return epoch != Epoch() && !covers_epoch(get_first_epoch(view)) && !covers_epoch(durable) &&
-         std::ranges::none_of(view.restart_epochs, covers_epoch);
+  // The declared processes may have had a fork of their own.
+  const bool follows_other_fork =
+      !view.declaration_views.empty() &&
+      epoch.number - get_epoch_offset(get_cluster_alias(view.cluster_id, view.forks.size() + 1)) <
+          kEpochOffsetSpacing;
+  return epoch != Epoch() && !follows_other_fork && !covers_epoch(get_first_epoch(view)) &&
+         !covers_epoch(durable) && std::ranges::none_of(view.restart_epochs, covers_epoch);
 }
 
 }  // namespace tessdb

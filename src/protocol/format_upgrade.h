@@ -8,7 +8,7 @@
 namespace tessdb {
 
 // The format of all files in a data directory.
-inline constexpr std::uint32_t kFileFormatVersion = 4;
+inline constexpr std::uint32_t kFileFormatVersion = 5;
 // Data of this version and later ones is valid in the current format.
 inline constexpr std::uint32_t kMinCompatibleFormatVersion = 2;
 

@@ -34,8 +34,6 @@ struct EpochUpdate {
   Status write_refusal;
   bool may_need_recovery = false;         // A group or the leader is silent.
   std::int64_t interval_nanoseconds = 0;  // As in EpochAnnouncement; 0 before the first one.
-  // Set by the worker: `write_refusal` only limits its log backlog. See WriteTurn.
-  bool is_refusal_for_backlog = false;
 };
 
 // What an absent or promoted replica knows about its log, in descending order of its fitness for a
@@ -96,8 +94,25 @@ struct WorkerReport {
   std::vector<GroupId> incomplete_groups;
   std::vector<GroupId> unverified_groups;  // It does not know which records their disks need.
   bool is_fetching = false;  // A replica gets records from the witnesses, or has just asked them.
+  ForkBounds fork_bounds;    // Of the primaries, while a declaration ends the generation.
+  // After an orderly exit: every replica has reached the end in the ExitRecord, and the witness
+  // files are read. These do not reach that end for `lost_witness_logs`.
+  bool has_inherited_logs = false;
+  std::vector<GroupId> lost_witness_logs;
+  bool lacks_inherited_log = false;  // In any term: a replica cannot reach that end.
 
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
+};
+
+// Witness lane to control, when a value has changed by a sixteenth.
+struct WitnessSpace {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 42);
+  // What the disk has room for. The maximum means that its size is unknown.
+  std::uint64_t capacity_bytes = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t max_group_bytes = 0;             // The size limit of one group's log.
+  std::map<GroupId, std::uint64_t> group_bytes;  // The share of each log in the files.
+
+  friend bool operator==(const WitnessSpace&, const WitnessSpace&) = default;
 };
 
 // Control to workers: the nodes that no view would admit now, for example because they flap. A

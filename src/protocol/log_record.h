@@ -20,7 +20,7 @@ struct LogPosition {
 // src/engine/partition defines the types from kFirstStateRecord on.
 enum class RecordType : std::uint8_t {
   kTermStart = 1,     // No payload and no effect on the state.
-  kEpochAdvance = 2,  // The payload is the partition's new Epoch.
+  kEpochAdvance = 2,  // Starts with the partition's new Epoch.
   kEpochClose = 3,    // Starts with an Epoch. No later record commits in it or an earlier one.
   kFirstStateRecord = 16,
 };
@@ -33,23 +33,34 @@ struct LogRecord {
   ByteView payload;
 };
 
+struct RecordHeader {
+  std::uint32_t payload_size = 0;
+  RecordType type{};
+  LogPosition position;
+};
+
+static_assert(Codec<RecordHeader>::get_fixed_size() == kRecordHeaderSize);
+
 inline void append_log_record(Buffer& output, const LogRecord& record) {
-  encode(output, static_cast<std::uint32_t>(record.payload.size()), record.type, record.position);
-  output.append(record.payload);
+  char* header = output.extend(kRecordHeaderSize + record.payload.size());
+  Codec<RecordHeader>::store(
+      header, {static_cast<std::uint32_t>(record.payload.size()), record.type, record.position});
+  store_bytes(header + kRecordHeaderSize, record.payload);
 }
 
 // Removes the first record from `input`. Returns std::nullopt if that record is incomplete.
 inline std::optional<LogRecord> consume_log_record(ByteView& input) {
-  Decoder decoder(input);
-  LogRecord record;
-  const auto payload_size = decoder.read<std::uint32_t>();
-  decoder.read_into(record.type, record.position);
-  record.payload = decoder.read_bytes(payload_size);
-  if (!decoder.is_ok()) {
+  if (input.size() < kRecordHeaderSize) {
     return std::nullopt;
   }
-  input = decoder.get_remainder();
-  return record;
+  RecordHeader header;
+  Codec<RecordHeader>::load(input.data(), header);
+  if (input.size() - kRecordHeaderSize < header.payload_size) {
+    return std::nullopt;
+  }
+  const ByteView payload(input.data() + kRecordHeaderSize, header.payload_size);
+  input.remove_prefix(kRecordHeaderSize + header.payload_size);
+  return LogRecord{header.type, header.position, payload};
 }
 
 }  // namespace tessdb

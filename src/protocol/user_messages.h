@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "protocol/frame.h"
+#include "protocol/site.h"
 
 namespace tessdb {
 
@@ -24,6 +25,7 @@ struct UserListReply {
   bool is_serving = false;  // If false, the directory may be outdated.
   std::string directory;    // Empty if it has `known_digest`.
   std::string salt_secret;
+  std::vector<SiteAddress> standby_nodes{};  // Of the view.
 };
 
 // To a serving data node; requires Role::kAdmin. The AdminReply follows when every live node

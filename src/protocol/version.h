@@ -11,12 +11,12 @@ namespace tessdb {
 using ProtocolVersion = StrongId<struct ProtocolVersionTag, std::uint16_t>;
 
 // The highest version that this source tree implements.
-inline constexpr ProtocolVersion kCurrentVersion{4};
+inline constexpr ProtocolVersion kCurrentVersion{5};
 // Servers also accept clients from this version on.
-inline constexpr ProtocolVersion kMinClientVersion{2};
+inline constexpr ProtocolVersion kMinClientVersion{4};
 // A cluster with a lower active version is upgraded by a stop and start. The cluster recovery of
 // that start activates this version, so a process that never joins can return to its old release.
-inline constexpr ProtocolVersion kMinActiveVersion{4};
+inline constexpr ProtocolVersion kMinActiveVersion{5};
 
 // Both bounds are inclusive.
 struct VersionRange {

@@ -41,7 +41,6 @@ bool is_well_formed(const GroupView& group, GroupId group_id, const Topology& to
          std::ranges::all_of(
              group.former_live_sets,
              [&](const auto& set) { return std::ranges::all_of(set, is_replica); }) &&
-         group.primaries.size() == topology.list_partitions(group_id).size() &&
          (!group.seal || is_valid_seal(*group.seal)) &&
          std::ranges::all_of(group.earlier_seals, is_valid_seal) &&
          (group.is_sealed()
@@ -259,8 +258,13 @@ bool is_well_formed(const View& view) {
       view.live_since.size() != topology.get_node_count() + 1) {
     return false;
   }
+  std::vector<std::size_t> partition_counts(topology.group_count);
+  for (const PartitionPlacement& partition : topology.partitions) {
+    ++partition_counts[partition.group.value];
+  }
   for (std::uint16_t index = 0; index < topology.group_count; ++index) {
-    if (!is_well_formed(view.groups[index], GroupId{index}, topology)) {
+    if (view.groups[index].primaries.size() != partition_counts[index] ||
+        !is_well_formed(view.groups[index], GroupId{index}, topology)) {
       return false;
     }
   }
@@ -283,9 +287,39 @@ bool may_have_discarded_log(const View& view, NodeId node) {
          (node == kArbitratorId || find_member(view.get_group(node).live, node) == nullptr);
 }
 
+// All skipped generations have the same restart epoch.
+bool may_have_discarded_history(const View& view, std::uint32_t generation) {
+  const std::vector<Epoch>& epochs = view.restart_epochs;
+  for (std::size_t index = std::max(generation - 1, kMaxDiscardedGenerationCount);
+       index < epochs.size(); ++index) {
+    if (epochs[index] == epochs[index - kMaxDiscardedGenerationCount]) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch) {
   return epoch.generation >= 1 && epoch.generation <= restart_epochs.size() &&
          epoch > restart_epochs[epoch.generation - 1];
+}
+
+bool is_epoch_forked(const View& view, Epoch epoch) {
+  const auto fork = std::ranges::find(view.forks, epoch.generation, &HistoryFork::generation);
+  if (fork == view.forks.end() || !fork->bounds || epoch.generation == 0 ||
+      epoch.generation >= view.get_generation() || epoch <= fork->bounds->last_common_epoch) {
+    return false;
+  }
+  // A later recovery may have returned to the common history.
+  const Epoch kept = view.restart_epochs[epoch.generation - 1];
+  return epoch <= kept ||
+         (fork->bounds->has_unconfirmed_writes && kept > fork->bounds->last_common_epoch);
+}
+
+const HistoryFork* find_open_fork(const View& view) {
+  return !view.forks.empty() && view.forks.back().generation == view.get_generation()
+             ? &view.forks.back()
+             : nullptr;
 }
 
 bool have_histories_diverged(const std::vector<ViewNumber>& first,

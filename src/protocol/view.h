@@ -7,7 +7,9 @@
 
 #include "common/ids.h"
 #include "common/topology.h"
+#include "protocol/history_fork.h"
 #include "protocol/seal.h"
+#include "protocol/site.h"
 #include "protocol/version.h"
 
 namespace tessdb {
@@ -104,6 +106,11 @@ struct GroupView {
   [[nodiscard]] Term get_suspension_term(Member member) const;
 };
 
+// Returns true if the results of writes wait until `group` has shown that it has its commits.
+inline bool must_be_live(const GroupView& group) {
+  return group.has_ack_set() && !group.primaries.empty();
+}
+
 // The View::live_since of a node that was added to the cluster and has not been live yet.
 inline constexpr Term kNeverLive{std::numeric_limits<decltype(Term::value)>::max()};
 
@@ -148,6 +155,10 @@ struct View {
   std::uint32_t diverged_disks_generation = 0;
   // While `is_discarding_epochs`: the processes that were declared or silent at that declaration.
   std::vector<NodeId> excluded_processes;
+  // One for each generation that such a declaration has ended from memory, or is ending.
+  std::vector<HistoryFork> forks;
+  SiteView site;
+  Term generation_term;  // The view of the last cluster recovery, or 0 if that is unknown.
 
   friend bool operator==(const View&, const View&) = default;
 
@@ -234,8 +245,19 @@ Status check_compatibility(const View& view, NodeId self);
 // the history of the declared processes. That is never assumed of a live data node.
 bool may_have_discarded_log(const View& view, NodeId node);
 
+// Returns true if declared processes may have committed other records in `generation`, because a
+// declaration has skipped that generation or later ones.
+bool may_have_discarded_history(const View& view, std::uint32_t generation);
+
 // Returns true if a cluster recovery discarded `epoch`.
 bool is_epoch_lost(const std::vector<Epoch>& restart_epochs, Epoch epoch);
+
+// Returns true if the data may have only some of the commits that clients saw in `epoch`, whether
+// or not is_epoch_lost holds for it.
+bool is_epoch_forked(const View& view, Epoch epoch);
+
+// Returns the fork of the current generation, or nullptr.
+const HistoryFork* find_open_fork(const View& view);
 
 // Returns true if each of two View::declaration_views has a declaration that the other lacks.
 bool have_histories_diverged(const std::vector<ViewNumber>& first,

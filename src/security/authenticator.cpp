@@ -22,8 +22,13 @@ std::string describe_process(NodeId node) {
 Authenticator::Authenticator(const ClientCredentials& credentials)
     : identity_{.name = credentials.user},
       password_(get_shared_scram_password(credentials.password)),
+      password_file_(credentials.password_file),
       tls_policy_(credentials.tls),
-      ca_file_(credentials.ca_file) {}
+      ca_file_(credentials.ca_file) {
+  if (const Result<std::string> text = read_secret_file(password_file_); text.is_ok()) {
+    password_file_text_ = *text;
+  }
+}
 
 Result<std::shared_ptr<Authenticator>> Authenticator::create_for_node(const ClusterConfig& config,
                                                                       NodeId node,
@@ -46,6 +51,17 @@ Result<std::shared_ptr<Authenticator>> Authenticator::create_for_node(const Clus
     TESSDB_RETURN_IF_ERROR(result->reload_certificates().get_status());
   }
   return result;
+}
+
+// A file that is being replaced may be unreadable, so the previous password then stays in use.
+ScramPassword& Authenticator::get_password() {
+  if (!password_file_.empty()) {
+    if (const Result<std::string> text = read_secret_file(password_file_);
+        text.is_ok() && !text->empty() && std::exchange(password_file_text_, *text) != *text) {
+      password_ = get_shared_scram_password(*text);
+    }
+  }
+  return *password_;
 }
 
 SessionIdentity Authenticator::get_identity(Lane lane) const {

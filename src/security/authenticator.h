@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "security/credentials.h"
+#include "security/login_log.h"
+#include "security/login_throttle.h"
 #include "security/session_messages.h"
 #include "security/tls.h"
 #include "security/user_store.h"
@@ -36,6 +38,11 @@ class Authenticator {
   // Creates the authenticator of a client.
   explicit Authenticator(const ClientCredentials& credentials);
 
+  // Returns the credentials with which this node is a client of the cluster with `cluster_key`.
+  [[nodiscard]] ClientCredentials make_site_credentials(const std::string& cluster_key) const {
+    return {kClusterKeyUser, cluster_key, ca_file_, tls_policy_};
+  }
+
   [[nodiscard]] SessionIdentity get_identity(Lane lane) const;
   void set_cluster_id(ClusterId cluster_id);
   // A node accepts no client until this is called. Precondition: this is a node.
@@ -48,9 +55,15 @@ class Authenticator {
   // Returns when the first of a node's certificate and its authorities expires.
   [[nodiscard]] std::optional<std::time_t> get_certificate_expiry_time() const;
 
-  ScramPassword& get_password() { return *password_; }
+  ScramPassword& get_password();
+  [[nodiscard]] LoginThrottle& get_login_throttle() const { return login_throttle_; }
+  [[nodiscard]] LoginLog& get_login_log() const { return login_log_; }
   // Returns the role and verifier that apply to `peer`. Precondition: this is a node.
   [[nodiscard]] User get_user(const SessionIdentity& peer) const;
+
+  [[nodiscard]] Grants get_grants(std::string_view user) const {
+    return users_.get_user(user).grants;
+  }
 
   // Returns an error if `peer` belongs to another cluster or contradicts the configuration.
   Status validate_identity(const SessionIdentity& peer) const;
@@ -76,6 +89,8 @@ class Authenticator {
   std::atomic<ClusterId> cluster_id_;
   std::atomic<std::uint64_t> revision_ = 0;
   std::shared_ptr<ScramPassword> password_;
+  std::string password_file_;
+  std::string password_file_text_;  // When it was last read.
   TlsPolicy tls_policy_;
   std::string ca_file_;
   std::string certificate_text_;  // Of the files from which the TLS contexts were created.
@@ -85,6 +100,8 @@ class Authenticator {
   ScramVerifier cluster_verifier_;
   std::string salt_secret_;
   UserStore users_;
+  mutable LoginThrottle login_throttle_;
+  mutable LoginLog login_log_;
   std::string certificate_file_;  // Empty without TLS.
 
   mutable std::mutex mutex_;  // Guards the remaining members.

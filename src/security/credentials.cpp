@@ -202,8 +202,8 @@ Result<ClientCredentials> load_client_credentials(const SecuritySettings& settin
     credentials.password = password;
     return credentials;
   }
-  const Result<std::string> password =
-      read_secret_file(get_credential_path(settings, get_password_file(credentials.user)));
+  credentials.password_file = get_credential_path(settings, get_password_file(credentials.user));
+  const Result<std::string> password = read_secret_file(credentials.password_file);
   if (!password.is_ok()) {
     return make_error(ErrorCode::kUnauthenticated,
                       "no password for user \"{}\": TESSDB_PASSWORD is not set; {}",

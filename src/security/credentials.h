@@ -42,6 +42,7 @@ struct ClientCredentials {
   std::string password;
   std::string ca_file;  // Empty selects the system's trust store. Read only if TLS is used.
   TlsPolicy tls;
+  std::string password_file{};  // If set, a later change of this file replaces `password`.
 };
 
 // Returns the credentials of a client that has the cluster's configuration file. The user is

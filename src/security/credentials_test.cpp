@@ -31,6 +31,17 @@ TEST_F(CredentialsTest, SecondRunCreatesOnlyMissingFiles) {
   EXPECT_EQ(*read_secret_file(get_path(kClusterKeyFile)), key);
 }
 
+TEST(UserTest, GrantsWithAnyNameSurviveTheTextForm) {
+  const User user{
+      Role::kRestricted,
+      {create_scram_verifier("secret")},
+      {{Privilege::kSelect, "call log\n100%:\xc3\xa4"}, {Privilege::kExecute, "charge"}}};
+  EXPECT_EQ(*parse_user(to_string(user)), user);
+  for (const char* grant : {" select:", " select:%", " select:%zz", " select:a-b", " drop:table"}) {
+    EXPECT_FALSE(parse_user(to_string(user) + grant).is_ok()) << grant;
+  }
+}
+
 TEST_F(CredentialsTest, AuthorityOutlastsRenewedHostCertificates) {
   const auto read_validity_seconds = [&](std::string_view file_name) {
     return find_earliest_expiry(*read_secret_file(get_path(file_name))).value_or(0) -

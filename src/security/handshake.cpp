@@ -9,7 +9,6 @@ namespace {
 
 using Progress = std::optional<AuthenticatedPeer>;
 
-constexpr ProtocolVersion kFirstNegotiatingVersion{2};
 constexpr const char* kBindingType = "tessdb-identities";
 
 // Keeps text from a peer from forging log lines.
@@ -112,8 +111,8 @@ class InitiatorHandshake final : public Handshake {
 
 class AcceptorHandshake final : public Handshake {
  public:
-  AcceptorHandshake(const Authenticator& authenticator, Lane lane)
-      : authenticator_(authenticator), lane_(lane) {}
+  AcceptorHandshake(const Authenticator& authenticator, Lane lane, std::string peer_host)
+      : authenticator_(authenticator), lane_(lane), peer_host_(std::move(peer_host)) {}
 
   Result<Progress> handle_frame(const Frame& frame, std::uint64_t sequence,
                                 Buffer& output) override {
@@ -122,13 +121,6 @@ class AcceptorHandshake final : public Handshake {
 
  private:
   Result<Progress> handle_hello(const Frame& frame, Buffer& output) {
-    // The lowest version is the first field of the Hello of every release.
-    const auto min_version = Decoder(frame.payload).read<ProtocolVersion>();
-    if (frame.type == SessionHello::kType && min_version < kFirstNegotiatingVersion) {
-      return negotiate_version(get_supported_versions(), {min_version, min_version},
-                               "release 0.1.0")
-          .get_status();
-    }
     TESSDB_ASSIGN_OR_RETURN(hello, decode_expected<SessionHello>(frame));
     const Endpoint initiator = hello.identity.endpoint;
     TESSDB_ASSIGN_OR_RETURN(version,
@@ -148,10 +140,19 @@ class AcceptorHandshake final : public Handshake {
     TESSDB_ASSIGN_OR_RETURN(proof, decode_expected<SessionProof>(frame));
     const Result<std::string> server_final =
         finish_login(*exchange_, proof.client_final, peer_.user);
+    // The cluster key is too long to be guessed.
+    if (peer_.identity.endpoint.is_client() && peer_.identity.name != kClusterKeyUser) {
+      TESSDB_RETURN_IF_ERROR(authenticator_.get_login_throttle().record_attempt(
+          peer_host_, peer_.identity.name, server_final.is_ok(), std::chrono::steady_clock::now()));
+    }
     if (!server_final.is_ok()) {
       return make_authentication_error();
     }
     TESSDB_RETURN_IF_ERROR(authenticator_.validate_identity(peer_.identity));
+    if (peer_.identity.endpoint.is_client()) {
+      authenticator_.get_login_log().record_login(peer_host_, peer_.identity.name,
+                                                  std::chrono::steady_clock::now());
+    }
     append_frame(output, SessionWelcome{sequence, *server_final});
     return Progress(peer_);
   }
@@ -169,6 +170,7 @@ class AcceptorHandshake final : public Handshake {
 
   const Authenticator& authenticator_;
   Lane lane_;
+  std::string peer_host_;
   AuthenticatedPeer peer_;
   std::optional<ScramServer> exchange_;
 };
@@ -181,8 +183,9 @@ std::unique_ptr<Handshake> initiate_handshake(Authenticator& authenticator, Lane
   return std::make_unique<InitiatorHandshake>(authenticator, lane, expected_peer, sequence, output);
 }
 
-std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator, Lane lane) {
-  return std::make_unique<AcceptorHandshake>(authenticator, lane);
+std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator, Lane lane,
+                                            std::string peer_host) {
+  return std::make_unique<AcceptorHandshake>(authenticator, lane, std::move(peer_host));
 }
 
 Status decode_rejection(ByteView payload) {

@@ -26,7 +26,8 @@ class Handshake {
 std::unique_ptr<Handshake> initiate_handshake(Authenticator& authenticator, Lane lane,
                                               std::optional<Endpoint> expected_peer,
                                               std::uint64_t sequence, Buffer& output);
-std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator, Lane lane);
+std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator, Lane lane,
+                                            std::string peer_host = "");
 
 // Returns the error in the payload of a SessionRejection, with a printable message.
 Status decode_rejection(ByteView payload);

@@ -134,9 +134,9 @@ TEST_F(HandshakeTest, RejectsPeerWithoutACommonVersion) {
               HasSubstr("supports protocol versions 98 to 99; expected"));
   EXPECT_THAT(run_handshake(admin_,
                             [](SessionHello& hello) {
-                              hello.versions = {{1}, {7}};
+                              hello.versions = {{2}, {3}};
                             }),
-              HasSubstr("supports protocol versions 1 to 1; expected"));
+              HasSubstr("supports protocol versions 2 to 3; expected"));
 }
 
 TEST_F(HandshakeTest, RejectsAServerProcessOfVersion2) {

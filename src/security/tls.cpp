@@ -39,8 +39,11 @@ Result<TlsContext> TlsContext::create_client(const std::string& ca_file) {
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   // The first group is used if the server's OpenSSL configuration permits it. A host's default may
   // be P-384, whose key exchange takes OpenSSL 3.0 about 6 ms of CPU time instead of 0.2 ms.
-  // The list has every group of TLS 1.3, because a server may permit only one.
-  if (SSL_CTX_set1_groups_list(context,
+  // The list has every group of TLS 1.3 before OpenSSL 3.5, because a server may permit only one.
+  // The default of later versions starts with a fast group that resists quantum computers.
+  constexpr unsigned long kFirstVersionWithHybridGroups = 0x30500000;
+  if (OpenSSL_version_num() < kFirstVersionWithHybridGroups &&
+      SSL_CTX_set1_groups_list(context,
                                "X25519:P-256:X448:P-384:P-521:"
                                "ffdhe2048:ffdhe3072:ffdhe4096:ffdhe6144:ffdhe8192") != 1) {
     take_openssl_error();  // A provider lacks one of them, so the host's list stays in use.

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "common/cpu_affinity.h"
 #include "common/resource_limits.h"
 #include "server/descriptor_limit.h"
 #include "server/thread_usage.h"
@@ -23,8 +24,11 @@ std::string get_lane_name(Lane lane) {
   if (lane == kControlLane) {
     return "control";
   }
-  if (lane < kFirstDiskLane) {
+  if (is_worker_lane(lane)) {
     return fmt::format("worker-{}", lane - kFirstWorkerLane);
+  }
+  if (is_multiplexer_lane(lane)) {
+    return fmt::format("multiplexer-{}", lane - kFirstMultiplexerLane);
   }
   if (lane == kWitnessStoreLane) {
     return "witness-store";
@@ -43,25 +47,41 @@ ActorHost::ActorHost(const ClusterConfig& config, NodeId node,
     : config_(config),
       node_(node),
       incarnation_{generate_nonzero_random()},
-      on_exit_request_(std::move(on_exit_request)) {}
+      on_exit_request_(std::move(on_exit_request)),
+      running_workers_(config.topology.get_worker_count(node)) {}
 
 ActorHost::~ActorHost() {
   stop(0s);
   threads_.clear();
 }
 
-void ActorHost::start(const ActorFactory& factory) {
-  for (const auto& [lane, loop] : loops_) {
+void ActorHost::start(const ActorFactory& factory, const std::vector<int>& worker_cpus) {
+  for (const auto& [lane, context] : contexts_) {
     threads_.push_back(std::async(std::launch::async, &ActorHost::run_lane, this, lane, factory));
+  }
+  if (multiplexers_) {
+    threads_.push_back(std::async(std::launch::async, [this, worker_cpus] {
+      run_multiplexers(worker_cpus);
+      return std::unique_ptr<Actor>();
+    }));
   }
 }
 
-Status ActorHost::listen(const std::vector<Lane>& lanes) {
+Status ActorHost::listen(std::vector<Lane> lanes, FileSystem* shared_memory) {
   TESSDB_ASSIGN_OR_RETURN(address, resolve_listen_address(config_, node_));
   const bool needs_tls = config_.security.tls.requires_tls(address.is_loopback());
   TESSDB_ASSIGN_OR_RETURN(authenticator,
                           Authenticator::create_for_node(config_, node_, incarnation_, needs_tls));
   authenticator_ = authenticator;
+  const std::uint32_t multiplexer_count = count_multiplexers(config_.topology, node_);
+  for (std::uint32_t index = 0; index < multiplexer_count; ++index) {
+    lanes.push_back(kFirstMultiplexerLane + index);
+  }
+  if (multiplexer_count > 0) {
+    TESSDB_ASSIGN_OR_RETURN(
+        pool, MultiplexerPool::create(node_, config_.topology.get_worker_count(node_)));
+    multiplexers_ = std::move(pool);
+  }
   for (const Lane lane : lanes) {
     TESSDB_ASSIGN_OR_RETURN(mailbox, Mailbox::create());
     mailboxes_[lane] = mailbox;
@@ -78,23 +98,39 @@ Status ActorHost::listen(const std::vector<Lane>& lanes) {
   const std::uint16_t port = config_.get_process(node_).port;
   for (const Lane lane : lanes) {
     EventLoopOptions options{lane, settings, authenticator_, mailboxes_};
-    if (lane < kFirstDiskLane) {
+    options.multiplexer_count = multiplexer_count;
+    if (is_multiplexer_lane(lane) || lane < kFirstDiskLane) {
+      options.congestion_pacer = &congestion_pacer_;
+    }
+    if (is_multiplexer_lane(lane)) {
+      // Together they admit as many clients as one worker does.
+      for (std::uint32_t* limit : {&options.settings.max_client_connections,
+                                   &options.settings.max_unauthenticated_connections}) {
+        *limit = (*limit + multiplexer_count - 1) / multiplexer_count;
+      }
+    } else if (lane < kFirstDiskLane) {
       address.set_port(port + lane);
       TESSDB_ASSIGN_OR_RETURN(listener, open_listener(address));
       options.listener = std::move(listener);
       options.is_worker = lane != kControlLane;
+      options.shared_loops = options.is_worker ? multiplexers_.get() : nullptr;
     }
     TESSDB_ASSIGN_OR_RETURN(loop, EpollEventLoop::create(std::move(options)));
     for (const ProcessConfig& process : config_.processes) {
       loop->set_address(process.id, process.host, process.port);
     }
-    contexts_.emplace(lane, ActorContext{config_,
-                                         {node_, lane},
-                                         incarnation_,
-                                         generate_nonzero_random(),
-                                         *loop,
-                                         loop->get_metrics(),
-                                         *this});
+    if (is_multiplexer_lane(lane)) {
+      multiplexers_->add_loop(*loop);
+    } else {
+      contexts_.emplace(lane, ActorContext{config_,
+                                           {node_, lane},
+                                           incarnation_,
+                                           generate_nonzero_random(),
+                                           loop->get_transport(),
+                                           loop->get_metrics(),
+                                           *this,
+                                           shared_memory});
+    }
     loops_[lane] = std::move(loop);
   }
   address.set_port(port);
@@ -115,13 +151,27 @@ std::unique_ptr<Actor> ActorHost::run_lane(Lane lane, const ActorFactory& factor
     loop.run_once(*actor, Duration::max());
   }
   loop.send_remaining_frames(kFinalFlushTimeout);
+  if (is_worker_lane(lane)) {
+    running_workers_.count_down();
+  }
   return actor;
+}
+
+void ActorHost::run_multiplexers(const std::vector<int>& cpus) noexcept {
+  pthread_setname_np(pthread_self(), "multiplexers");
+  set_allowed_cpus(cpus);
+  multiplexers_->run_fallback_thread(is_stopping_);
+  running_workers_.wait();
+  multiplexers_->send_remaining_frames(kFinalFlushTimeout);
 }
 
 bool ActorHost::stop(Duration timeout) {
   is_stopping_ = true;
   for (const auto& [lane, loop] : loops_) {
     loop->wake();
+  }
+  if (multiplexers_) {
+    multiplexers_->wake();
   }
   const TimePoint deadline = read_clock() + timeout;
   return std::all_of(threads_.begin(), threads_.end(), [&](const auto& thread) {

@@ -26,7 +26,8 @@ NetworkSettings fit_connection_limits(const ClusterConfig& config, std::size_t d
   for (const NodeId member : config.topology.list_members()) {
     worker_count = std::max<std::size_t>(worker_count, config.topology.get_worker_count(member));
   }
-  const std::size_t share = descriptor_limit / (worker_count + 1);
+  // The multiplexers of a node have one share together.
+  const std::size_t share = descriptor_limit / (worker_count + (worker_count > 1 ? 2 : 1));
   const std::size_t reserved = kFilesPerThread + config.processes.size() * worker_count;
   const std::size_t available = std::max(share, reserved + kMinConnectionsPerThread) - reserved;
 

@@ -15,11 +15,12 @@ TEST(DescriptorLimitTest, LeavesDescriptorsForNodesAndFiles) {
   ClusterConfig config{.topology = Topology::make_uniform({.group_count = 12, .worker_count = 4})};
   config.processes.resize(25);
   const NetworkSettings settings = fit_connection_limits(config, 4096);
+  // The control thread, four workers, and the multiplexers together.
   const std::size_t client_count =
-      5 * (settings.max_client_connections + settings.max_unauthenticated_connections);
+      6 * (settings.max_client_connections + settings.max_unauthenticated_connections);
   const std::size_t node_connection_count = 23 * 4 * 4 + 24;
   EXPECT_LE(client_count + node_connection_count + 256, 4096);
-  EXPECT_GT(settings.max_client_connections, 500);
+  EXPECT_GT(settings.max_client_connections, 400);
 }
 
 }  // namespace

@@ -21,6 +21,8 @@ class HttpServer {
   HttpServer& operator=(const HttpServer&) = delete;
 
   Status start(const SocketAddress& address);
+  // Returns once no handler runs.
+  void stop() { daemon_.reset(); }
 
  private:
   std::map<std::string, Handler> handler_by_path_;

@@ -85,7 +85,9 @@ void fit_buffer_limits(ClusterConfig& config, NodeId node, std::uint64_t buffer_
   lower_default(config.transaction, &TransactionSettings::pending_reply_bytes,
                 divide_buffers(5, primary_count));
   lower_default(config.transaction, &TransactionSettings::scan_memory_bytes,
-                divide_buffers(15, primary_count));
+                divide_buffers(10, primary_count));
+  lower_default(config.durability, &DurabilitySettings::max_mirror_bytes,
+                divide_buffers(5, worker_count));
   lower_default(config.network, &NetworkSettings::total_client_buffer_bytes,
                 std::max(divide_buffers(10, worker_count), kMinClientBufferBytes));
 

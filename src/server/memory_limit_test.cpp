@@ -37,6 +37,7 @@ TEST(MemoryLimitTest, DataAndTheLogsOfAllWorkersFitTheShare) {
           config.replication.uncommitted_log_bytes + config.transaction.running_transaction_bytes +
           config.transaction.pending_reply_bytes + config.transaction.scan_memory_bytes;
       const std::uint64_t worker_bytes = 3 * config.replication.catch_up_log_bytes +
+                                         config.durability.max_mirror_bytes +
                                          config.get_partitions_per_worker() * primary_bytes;
       EXPECT_LT(budget.data_bytes * 11 / 10 + worker_count * worker_bytes, share_bytes);
     }

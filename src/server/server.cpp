@@ -4,18 +4,22 @@
 
 #include <csignal>
 
+#include "cluster/membership/readiness.h"
 #include "cluster/node/actor_factory.h"
+#include "cluster/node/process_exit.h"
 #include "common/cpu_affinity.h"
 #include "common/huge_pages.h"
 #include "io/posix_file_system.h"
-#include "protocol/admin_messages.h"
 #include "server/actor_host.h"
 #include "server/allocator_decay.h"
+#include "server/char_migration.h"
 #include "server/cpu_assignment.h"
 #include "server/descriptor_limit.h"
 #include "server/http_server.h"
+#include "server/listen_address.h"
 #include "server/logging.h"
 #include "server/memory_limit.h"
+#include "server/process_restart.h"
 #include "server/prometheus_format.h"
 #include "server/user_service.h"
 
@@ -53,12 +57,9 @@ Result<std::string> report_health(const ActorHost& host) {
 }
 
 Result<std::string> report_readiness(const ActorHost& host) {
-  std::map<std::string, std::int64_t> metrics = host.collect_metrics();
-  if (metrics["node_live"] == 0) {
-    return Status(ErrorCode::kUnavailable, "this process is not a live member of a view");
-  }
-  if (metrics["serving"] == 0) {
-    return Status(ErrorCode::kUnavailable, "this process does not serve; see `tessdb status`");
+  if (const auto readiness = static_cast<Readiness>(host.collect_metrics()["readiness"]);
+      readiness != Readiness::kReady) {
+    return Status(ErrorCode::kUnavailable, std::string(to_string(readiness)));
   }
   return report_health(host);
 }
@@ -95,12 +96,10 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
     }
     if (signal != SIGTERM && signal != SIGINT) {
       reload_certificates(host, last_reload_error);
-    } else if (std::exchange(is_draining, true)) {
-      return {ErrorCode::kCancelled, "a second signal interrupted the drain"};
     } else {
       spdlog::info("draining because of SIG{}", sigabbrev_np(signal));
       Buffer frame;
-      append_frame(frame, AdminRequest{0, DrainCommand{.is_forced = true}});
+      append_frame(frame, make_exit_request(std::exchange(is_draining, true)));
       host.post_frames(kControlLane, std::move(frame));
     }
   }
@@ -118,12 +117,18 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 }  // namespace
 
 Status run_server(ClusterConfig config, NodeId node) {
-  const ThreadCpus cpus = assign_thread_cpus(config, node, list_allowed_cpus());
+  const std::vector<int> allowed_cpus = list_allowed_cpus();
+  const ThreadCpus cpus = assign_thread_cpus(config, node, allowed_cpus);
   set_allowed_cpus(cpus.background);  // New threads inherit them.
   const sigset_t signals = block_signals();
   TESSDB_ASSIGN_OR_RETURN(file_system,
                           open_posix_file_system(config.get_process(node).data_directory));
   start_logging(describe_process(node));
+  if (const std::string& address = config.network.listen_address;
+      !wait_for_own_address(address.empty() ? config.get_process(node).host : address, signals)) {
+    exit_process({});
+  }
+  TESSDB_ASSIGN_OR_RETURN(standby_files, prepare_standby_files(*file_system));
   const std::jthread allocator_decay_thread = start_allocator_decay_thread(
       resolve_memory_limit(config, node), config.topology.get_worker_count(node));
   if (node != kArbitratorId) {
@@ -131,7 +136,7 @@ Status run_server(ClusterConfig config, NodeId node) {
   }
 
   ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
-  TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node)));
+  TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node), file_system->get_shared_memory()));
   UserFile user_file(config.get_process(node).data_directory);
   TESSDB_ASSIGN_OR_RETURN(users, load_initial_users(user_file, config.security,
                                                     config.get_process(node).data_directory));
@@ -146,22 +151,28 @@ Status run_server(ClusterConfig config, NodeId node) {
       {"/ready", [&] { return report_readiness(host); }},
   });
   TESSDB_RETURN_IF_ERROR(start_http_server(http_server, config, node));
-  host.start([&](const ActorContext& context) -> std::unique_ptr<Actor> {
-    const Lane lane = context.self.lane;
-    if (lane == kControlLane) {
-      set_allowed_cpus(cpus.control);
-      return std::make_unique<UserService>(context, host.get_authenticator(), user_file, users,
-                                           provisional_users);
-    }
-    if (lane < kFirstWorkerLane + cpus.workers.size()) {
-      set_allowed_cpus(std::span(cpus.workers).subspan(context.get_worker_index(), 1));
-    }
-    return create_actor(context, *file_system);
-  });
+  host.start(
+      [&](const ActorContext& context) -> std::unique_ptr<Actor> {
+        const Lane lane = context.self.lane;
+        if (lane == kControlLane) {
+          set_allowed_cpus(cpus.control);
+          return std::make_unique<UserService>(context, host.get_authenticator(), user_file, users,
+                                               provisional_users, standby_files);
+        }
+        if (lane < kFirstWorkerLane + cpus.workers.size()) {
+          set_allowed_cpus(std::span(cpus.workers).subspan(context.get_worker_index(), 1));
+        }
+        return create_actor(context, *file_system);
+      },
+      cpus.workers);
+  const std::jthread char_migration_thread([&] { serve_char_migrations(config, host); });
 
   const Status status = wait_for_exit_request(host, signals);
   if (!host.stop(kStopTimeout)) {
     spdlog::warn("a thread did not stop within {} s", kStopTimeout / 1s);
+  }
+  if (host.is_restart_requested() && status.is_ok()) {
+    restart_process(allowed_cpus);
   }
   exit_process(status);
 }

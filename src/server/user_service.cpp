@@ -10,6 +10,7 @@ namespace tessdb {
 namespace {
 
 constexpr std::size_t kMaxQueuedChangeCount = 64;
+constexpr std::size_t kMaxUsersTextSize = 2 * kMiB;
 constexpr Duration kMaxListWait = 250ms;
 
 Status check_role(const Message& message, Role role) {
@@ -18,6 +19,20 @@ Status check_role(const Message& message, Role role) {
                       message.user, get_role_name(role));
   }
   return {};
+}
+
+// A gateway has all access to the data, so it may pass some on for a SQL user who is an admin.
+bool changes_only_grants(const UserChangeRequest& request) {
+  const Result<User> old_user = parse_user(request.old_user);
+  const Result<User> new_user = parse_user(request.new_user);
+  return old_user.is_ok() && new_user.is_ok() && old_user->role == new_user->role &&
+         old_user->verifiers == new_user->verifiers;
+}
+
+// Returns the role and the grants, which unlike the verifiers may be logged.
+std::string describe_access(const std::string& user_text) {
+  Result<User> user = parse_user(user_text);
+  return user.is_ok() ? fmt::format(": {}", to_string(User{user->role, {}, user->grants})) : "";
 }
 
 // Returns the users after `request`.
@@ -37,7 +52,13 @@ Result<UserMap> change_users(UserMap users, const UserChangeRequest& request) {
     return make_error(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} users",
                       kMaxUserCount);
   }
-  return parse_users(format_users(users));
+  const std::string text = format_users(users);
+  if (text.size() > kMaxUsersTextSize) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the users and their privileges would take {} bytes; the limit is {}",
+                      text.size(), kMaxUsersTextSize);
+  }
+  return parse_users(text);
 }
 
 }  // namespace
@@ -60,11 +81,12 @@ Result<InitialUsers> load_initial_users(UserFile& file, const SecuritySettings& 
 }
 
 UserService::UserService(const ActorContext& context, Authenticator& authenticator, UserFile& file,
-                         const InitialUsers& users, ProvisionalUsers& provisional_users)
+                         const InitialUsers& users, ProvisionalUsers& provisional_users,
+                         StandbyFiles standby_files)
     : context_(context),
       authenticator_(authenticator),
       provisional_users_(provisional_users),
-      controller_(context, read_process_start_time("self")),
+      controller_(context, read_process_start_time("self"), std::move(standby_files)),
       membership_(controller_.get_membership()),
       file_users_(users.file_users),
       replicator_(context, file, users.directory),
@@ -84,11 +106,15 @@ void UserService::handle_message(const Message& message, TimePoint now) {
                               membership_.get_view());
     }
   };
-  if (!dispatch_message<UserSync>(message, handle_sync) &&
-      !dispatch_message<UserListRequest>(message, handle_list_request) &&
-      !dispatch_message<UserChangeRequest>(message, [&](const UserChangeRequest& request) {
-        queue_change(message, request, now);
-      })) {
+  if (message.sender.is_seed()) {
+    dispatch_message<UserListReply>(
+        message, [&](const UserListReply& reply) { handle_primary_users(reply); });
+    controller_.handle_message(message, now);
+  } else if (!dispatch_message<UserSync>(message, handle_sync) &&
+             !dispatch_message<UserListRequest>(message, handle_list_request) &&
+             !dispatch_message<UserChangeRequest>(message, [&](const UserChangeRequest& request) {
+               queue_change(message, request, now);
+             })) {
     controller_.handle_message(message, now);
   }
 }
@@ -106,7 +132,7 @@ void UserService::handle_link_failure(Endpoint peer, LinkFailure failure, std::s
 
 void UserService::queue_change(const Message& message, const UserChangeRequest& request,
                                TimePoint now) {
-  Status status = check_role(message, Role::kAdmin);
+  Status status = check_role(message, changes_only_grants(request) ? Role::kGateway : Role::kAdmin);
   status = status.is_ok() ? validate_user_name(request.name) : status;
   if (status.is_ok() && changes_.size() >= kMaxQueuedChangeCount) {
     status = make_error(ErrorCode::kOverloaded, "{} changes of users are already waiting",
@@ -116,13 +142,17 @@ void UserService::queue_change(const Message& message, const UserChangeRequest& 
     context_.transport.send(message.sender, AdminReply{request.request_id, status});
     return;
   }
-  spdlog::info("{} of user \"{}\" requested by user \"{}\"",
-               request.new_user.empty() ? "removal" : "change", request.name, message.user);
+  spdlog::info("audit: {} of user \"{}\" requested by user \"{}\"{}",
+               request.new_user.empty() ? "removal" : "change", request.name, message.user,
+               describe_access(request.new_user));
   changes_.push_back({message.sender, request, now + context_.config.membership.command_timeout});
 }
 
 TimePoint UserService::poll(TimePoint now) {
-  const TimePoint deadline = controller_.poll(now);
+  TimePoint deadline = controller_.poll(now);
+  if (const StandbyDescription* standby = controller_.get_site().find_standby()) {
+    deadline = std::min(deadline, request_primary_users(*standby, now));
+  }
   const std::optional<View>& view = membership_.get_view();
   if (changes_.empty() && replicator_.get_directory().is_empty() && membership_.is_serving() &&
       view->leader == context_.self.node) {
@@ -197,6 +227,40 @@ Status UserService::apply_change(const Change& change, const View& view) {
   return {};
 }
 
+TimePoint UserService::request_primary_users(const StandbyDescription& standby, TimePoint now) {
+  if (now >= next_primary_request_time_) {
+    next_primary_request_time_ = now + 2 * kMaxListWait;
+    primary_node_index_ += std::exchange(has_primary_answered_, false) ? 0 : 1;
+    const std::vector<NodeId> nodes = standby.primary_view.topology.list_members();
+    connect_to_primary(context_.transport, standby);
+    context_.transport.send(get_remote_endpoint(nodes[primary_node_index_ % nodes.size()]),
+                            UserListRequest{0, replicator_.get_directory().get_digest()});
+  }
+  return next_primary_request_time_;
+}
+
+void UserService::handle_primary_users(const UserListReply& reply) {
+  if (controller_.get_site().find_standby() == nullptr || !reply.status.is_ok()) {
+    return;
+  }
+  // A serving node has every completed change. A former primary also has some that it has lost.
+  UserDirectory directory = replicator_.get_directory();
+  if (const Result<UserDirectory> fetched = UserDirectory::parse(reply.directory);
+      fetched.is_ok()) {
+    directory = reply.is_serving ? UserDirectory() : directory;
+    directory.merge_directory(*fetched);
+  }
+  const bool has_changed = directory.get_digest() != replicator_.get_directory().get_digest();
+  if (has_changed) {
+    replicator_.set_directory(std::move(directory));
+  }
+  // An outdated node answers at once, so the next request must wait.
+  has_primary_answered_ = reply.is_serving;
+  if (reply.is_serving && (has_changed || reply.directory.empty())) {
+    next_primary_request_time_ = TimePoint::min();
+  }
+}
+
 void UserService::publish_users() {
   const UserDirectory& directory = replicator_.get_directory();
   if (published_digest_ != directory.get_digest()) {
@@ -218,9 +282,12 @@ TimePoint UserService::answer_list_requests(TimePoint now) {
     }
     UserListReply reply{request.request_id,
                         {},
-                        membership_.is_serving(),
+                        membership_.is_serving() && !controller_.get_site().is_fenced(),
                         is_known ? "" : directory.get_text(),
                         authenticator_.get_salt_secret()};
+    if (const std::optional<View>& view = membership_.get_view()) {
+      reply.standby_nodes = view->site.standby_nodes;
+    }
     if (directory.is_empty()) {
       reply.status = make_error(ErrorCode::kUnavailable, "{} has not received the cluster's users",
                                 get_process_name(context_.self.node));

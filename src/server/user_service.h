@@ -29,7 +29,8 @@ class UserService final : public Actor {
  public:
   // `authenticator`, `file` and `provisional_users` must outlive the service.
   UserService(const ActorContext& context, Authenticator& authenticator, UserFile& file,
-              const InitialUsers& users, ProvisionalUsers& provisional_users);
+              const InitialUsers& users, ProvisionalUsers& provisional_users,
+              StandbyFiles standby_files);
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
@@ -57,6 +58,9 @@ class UserService final : public Actor {
   std::optional<Status> advance_change(Change& change, TimePoint now);
   Status apply_change(const Change& change, const View& view);
   void publish_users();
+  // Each process of a standby keeps one UserListRequest at some node of the primary.
+  TimePoint request_primary_users(const StandbyDescription& standby, TimePoint now);
+  void handle_primary_users(const UserListReply& reply);
   TimePoint answer_list_requests(TimePoint now);
 
   ActorContext context_;
@@ -69,6 +73,9 @@ class UserService final : public Actor {
   std::string published_digest_;
   std::deque<Change> changes_;
   std::map<Endpoint, ListWaiter> list_waiters_;
+  std::size_t primary_node_index_ = context_.self.node.value;
+  bool has_primary_answered_ = false;
+  TimePoint next_primary_request_time_ = TimePoint::min();
 };
 
 }  // namespace tessdb

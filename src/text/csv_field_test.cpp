@@ -25,7 +25,8 @@ class CsvFieldTest : public testing::TestWithParam<CsvQuoting> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Quotings, CsvFieldTest,
-                         testing::Values(CsvQuoting::kAnywhere, CsvQuoting::kWholeField));
+                         testing::Values(CsvQuoting::kAnywhere, CsvQuoting::kWholeField,
+                                         CsvQuoting::kBackslash));
 
 TEST_P(CsvFieldTest, ReadsEveryWrittenField) {
   visit_short_texts([&](const std::string& text) {

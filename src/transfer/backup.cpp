@@ -27,11 +27,11 @@ Result<SchemaSnapshot> select_tables(Client& client, const std::vector<std::stri
         (!names.empty() && std::ranges::count(names, table.name) == 0)) {
       continue;
     }
-    // The rows may still violate a unique key that is being built.
-    std::erase_if(table.unique_keys, std::not_fn(&UniqueKeySchema::is_ready));
-    std::erase_if(table.indexes, std::not_fn(&IndexSchema::is_ready));
-    selection.tables.push_back(std::move(table));
+    selection.tables.push_back(remove_unfinished_indexes(std::move(table)));
     selection.sequence_ids.push_back(schema.sequence_ids[index]);
+  }
+  if (names.empty()) {
+    selection.sql_objects = std::move(schema.sql_objects);
   }
   return selection;
 }
@@ -67,9 +67,12 @@ Result<std::vector<SequenceValue>> read_sequences(Client& client,
 }
 
 // Returns a function that writes to `file` and sleeps as needed to stay within the rate.
-std::function<Status(ByteView)> make_paced_writer(OutputFile& file,
-                                                  std::uint64_t bytes_per_second) {
-  return [&file, bytes_per_second, next_time = TimePoint()](ByteView bytes) mutable {
+std::function<Status(ByteView)> make_paced_writer(OutputFile& file, std::uint64_t bytes_per_second,
+                                                  const std::atomic<bool>* is_cancelled) {
+  return [=, &file, next_time = TimePoint()](ByteView bytes) mutable {
+    if (is_cancelled != nullptr && *is_cancelled) {
+      return Status(ErrorCode::kCancelled, "the backup was cancelled");
+    }
     if (bytes_per_second > 0) {
       constexpr Duration kMaxBurst = 10ms;
       next_time = std::max(next_time, std::chrono::steady_clock::now() - kMaxBurst) +
@@ -105,12 +108,14 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
                      : Result<std::vector<SequenceValue>>(opened.get_status());
   TESSDB_ASSIGN_OR_RETURN(later_schema, select_tables(client, table_names));
   if (encode_without_indexes(later_schema.tables) != encode_without_indexes(tables) ||
-      later_schema.sequence_ids != schema.sequence_ids) {
+      later_schema.sequence_ids != schema.sequence_ids ||
+      later_schema.sql_objects != schema.sql_objects) {
     return {ErrorCode::kSchemaChanged, "the schema changed while the snapshot was opened"};
   }
   TESSDB_RETURN_IF_ERROR(sequences.get_status());
   ScanCursor& cursor = *opened;
-  TESSDB_RETURN_IF_ERROR(writer.write_header(cursor.get_epoch(), tables, *sequences));
+  TESSDB_RETURN_IF_ERROR(
+      writer.write_header(cursor.get_epoch(), tables, *sequences, schema.sql_objects));
   for (std::vector<ValueView> values; page.is_ok(); page = client.read_scan_page(cursor)) {
     page->rows.read_values(values);
     TESSDB_RETURN_IF_ERROR(writer.write_rows(page->query_index, values));
@@ -127,7 +132,8 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
 }  // namespace
 
 Result<BackupManifest> create_backup(Client& client, const std::vector<std::string>& table_names,
-                                     const std::string& path, std::uint64_t max_bytes_per_second) {
+                                     const std::string& path, std::uint64_t max_bytes_per_second,
+                                     const std::atomic<bool>* is_cancelled) {
   if (writes_to_nonempty_file(path)) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -136,7 +142,7 @@ Result<BackupManifest> create_backup(Client& client, const std::vector<std::stri
   }
   BackupManifest manifest;
   const auto write_file = [&](OutputFile& file) {
-    BackupWriter writer(make_paced_writer(file, max_bytes_per_second));
+    BackupWriter writer(make_paced_writer(file, max_bytes_per_second, is_cancelled));
     ProgressPrinter progress("writing the backup", writes_to_stream(path, stderr));
     TESSDB_RETURN_IF_ERROR(write_snapshot(client, table_names, writer, progress));
     manifest = writer.get_manifest();
@@ -148,6 +154,12 @@ Result<BackupManifest> create_backup(Client& client, const std::vector<std::stri
   };
   TESSDB_RETURN_IF_ERROR(write_snapshot_file(path, write_file));
   return manifest;
+}
+
+TableSchema remove_unfinished_indexes(TableSchema table) {
+  std::erase_if(table.unique_keys, std::not_fn(&UniqueKeySchema::is_ready));
+  std::erase_if(table.indexes, std::not_fn(&IndexSchema::is_ready));
+  return table;
 }
 
 Result<BackupManifest> verify_backup(const std::string& path) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "tessdb/client.h"
 #include "transfer/backup_file.h"
 
@@ -7,8 +9,13 @@ namespace tessdb::transfer {
 
 // Writes one durable snapshot of `table_names`, or of all tables if it is empty. A regular file is
 // then read back and verified. `max_bytes_per_second` of 0 leaves only the servers' rate limit.
+// Another thread may set `is_cancelled`.
 Result<BackupManifest> create_backup(Client& client, const std::vector<std::string>& table_names,
-                                     const std::string& path, std::uint64_t max_bytes_per_second);
+                                     const std::string& path, std::uint64_t max_bytes_per_second,
+                                     const std::atomic<bool>* is_cancelled = nullptr);
+
+// The rows may still violate a unique key that is being built.
+TableSchema remove_unfinished_indexes(TableSchema table);
 
 // Checks every checksum and row of a backup. It needs no cluster.
 Result<BackupManifest> verify_backup(const std::string& path);

@@ -6,20 +6,23 @@
 #include "cluster/migration/format_1_backup.h"
 #include "common/errors.h"
 #include "engine/program/catalog.h"
+#include "transfer/block_file.h"
 
 namespace tessdb::transfer {
 namespace {
 
 constexpr std::string_view kMagic = "TESSDBBK";
-constexpr std::uint32_t kFormatVersion = 2;
-constexpr std::size_t kBlockHeaderSize = sizeof(std::uint32_t) + sizeof(std::uint64_t);
-constexpr std::size_t kMaxBlockSize = 128 * kMiB;
+constexpr std::uint32_t kFormatVersion = 3;
+// Release 0.4.0 reads this version, and would silently skip SQL objects.
+constexpr std::uint32_t kFormatVersionWithoutSqlObjects = 2;
+constexpr std::size_t kRowBlockBytes = 256 * kKiB;
 
 struct HeaderBlock {
   static constexpr bool kIsExtensible = true;
   Epoch epoch;
   std::vector<TableSchema> tables;
   std::vector<SequenceValue> sequences;
+  std::vector<SqlObject> sql_objects{};
 };
 
 struct RowBlock {
@@ -33,19 +36,16 @@ struct TrailerBlock {
 
 using AnyBlock = std::variant<HeaderBlock, RowBlock, TrailerBlock>;
 
-// Chaining the checksums detects missing, repeated and reordered blocks.
-std::uint64_t compute_checksum(ByteView payload, std::uint64_t previous_checksum) {
-  return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
-}
-
 class BackupReader {
  public:
   BackupReader(InputFile& file, const BackupRowVisitor& visit_row)
-      : file_(file), visit_row_(visit_row) {}
+      : blocks_(file, "backup"), visit_row_(visit_row) {}
 
-  Result<BackupManifest> read_file() {
-    TESSDB_RETURN_IF_ERROR(read_signature());
+  Result<BackupManifest> read_file(const BackupHeaderVisitor& visit_header) {
+    TESSDB_ASSIGN_OR_RETURN(version, blocks_.read_signature(kMagic, kFormatVersion));
+    version_ = version;
     TESSDB_RETURN_IF_ERROR(read_header());
+    TESSDB_RETURN_IF_ERROR(visit_header ? visit_header(manifest_) : Status());
     while (true) {
       TESSDB_ASSIGN_OR_RETURN(block, read_block());
       if (const auto* rows = std::get_if<RowBlock>(&block)) {
@@ -56,56 +56,22 @@ class BackupReader {
       if (trailer == nullptr || trailer->digests != manifest_.digests) {
         return make_corruption_error("the rows do not match the trailer");
       }
-      TESSDB_ASSIGN_OR_RETURN(excess_count, file_.read(1, bytes_));
-      if (excess_count > 0) {
+      TESSDB_ASSIGN_OR_RETURN(has_excess, blocks_.has_more_data());
+      if (has_excess) {
         return make_corruption_error("data follows the trailer");
       }
-      manifest_.id = last_checksum_ | 1;
+      manifest_.id = blocks_.get_last_checksum() | 1;
       return std::move(manifest_);
     }
   }
 
  private:
   [[nodiscard]] Status make_corruption_error(std::string_view problem) const {
-    return make_error(ErrorCode::kCorruption, "{} is not a valid backup: at offset {}, {}",
-                      file_.get_path(), block_offset_, problem);
-  }
-
-  // The result is valid until the next call.
-  Result<ByteView> read_bytes(std::size_t count) {
-    bytes_.clear();
-    TESSDB_ASSIGN_OR_RETURN(read_count, file_.read(count, bytes_));
-    offset_ += read_count;
-    if (read_count < count) {
-      return make_corruption_error("the file is truncated");
-    }
-    return bytes_.get_view();
-  }
-
-  Status read_signature() {
-    TESSDB_ASSIGN_OR_RETURN(signature, read_bytes(kMagic.size() + sizeof(kFormatVersion)));
-    Decoder decoder(signature);
-    if (decoder.read_bytes(kMagic.size()) != kMagic) {
-      return make_corruption_error("the signature is missing");
-    }
-    if (decoder.read_into(version_); version_ == 0 || version_ > kFormatVersion) {
-      return make_corruption_error(
-          fmt::format("the format version is {}; expected 1 to {}", version_, kFormatVersion));
-    }
-    return {};
+    return blocks_.make_corruption_error(problem);
   }
 
   Result<AnyBlock> read_block() {
-    block_offset_ = offset_;
-    TESSDB_ASSIGN_OR_RETURN(header, read_bytes(kBlockHeaderSize));
-    const auto [size, checksum] = *decode<std::pair<std::uint32_t, std::uint64_t>>(header);
-    if (size == 0 || size > kMaxBlockSize) {
-      return make_corruption_error("the block's size is invalid");
-    }
-    TESSDB_ASSIGN_OR_RETURN(payload, read_bytes(size));
-    if (checksum != compute_checksum(payload, std::exchange(last_checksum_, checksum))) {
-      return make_corruption_error("the block's checksum is wrong");
-    }
+    TESSDB_ASSIGN_OR_RETURN(payload, blocks_.read_payload());
     if (auto old_header = version_ == 1 ? format_1::upgrade_backup_header(payload) : std::nullopt) {
       return AnyBlock(HeaderBlock{old_header->epoch, std::move(old_header->tables)});
     }
@@ -122,6 +88,9 @@ class BackupReader {
     if (header == nullptr) {
       return make_corruption_error("the header is missing");
     }
+    if (header->sql_objects.empty() != (version_ <= kFormatVersionWithoutSqlObjects)) {
+      return make_corruption_error("the format version does not match the header");
+    }
     Result<Catalog> catalog = Catalog();
     for (const TableSchema& table : header->tables) {
       if (table.primary_key.empty()) {
@@ -133,6 +102,7 @@ class BackupReader {
     }
     manifest_ = {header->epoch, header->tables, header->sequences,
                  std::vector<TableDigest>(header->tables.size())};
+    manifest_.sql_objects = header->sql_objects;
     return {};
   }
 
@@ -155,14 +125,10 @@ class BackupReader {
     return {};
   }
 
-  InputFile& file_;
+  BlockReader blocks_;
   const BackupRowVisitor& visit_row_;
   BackupManifest manifest_;
-  Buffer bytes_;
   std::uint32_t version_ = 0;
-  std::uint64_t offset_ = 0;
-  std::uint64_t block_offset_ = 0;
-  std::uint64_t last_checksum_ = 0;
 };
 
 }  // namespace
@@ -174,39 +140,60 @@ void TableDigest::add_row(ByteView encoded_values) {
 
 Status BackupWriter::write_payload(ByteView payload) {
   if (!std::exchange(has_signature_, true)) {
-    TESSDB_RETURN_IF_ERROR(write_(encode_to_string(TrailingBytes{kMagic}, kFormatVersion)));
+    const std::uint32_t version =
+        manifest_.sql_objects.empty() ? kFormatVersionWithoutSqlObjects : kFormatVersion;
+    TESSDB_RETURN_IF_ERROR(write_(encode_signature(kMagic, version)));
   }
-  last_checksum_ = compute_checksum(payload, last_checksum_);
-  TESSDB_RETURN_IF_ERROR(
-      write_(encode_to_string(static_cast<std::uint32_t>(payload.size()), last_checksum_)));
+  TESSDB_RETURN_IF_ERROR(write_(encode_block_header(payload, last_checksum_)));
   return write_(payload);
 }
 
 Status BackupWriter::write_header(Epoch epoch, const std::vector<TableSchema>& tables,
-                                  const std::vector<SequenceValue>& sequences) {
+                                  const std::vector<SequenceValue>& sequences,
+                                  const std::vector<SqlObject>& sql_objects) {
   manifest_ = {epoch, tables, sequences, std::vector<TableDigest>(tables.size())};
-  return write_payload(encode_to_string(AnyBlock(HeaderBlock{epoch, tables, sequences})));
+  manifest_.sql_objects = sql_objects;
+  return write_payload(
+      encode_to_string(AnyBlock(HeaderBlock{epoch, tables, sequences, sql_objects})));
 }
 
 Status BackupWriter::write_rows(std::uint32_t table_index, std::span<const ValueView> values) {
   const std::size_t column_count = manifest_.tables.at(table_index).columns.size();
   TESSDB_CHECK(values.size() % column_count == 0);
-  payload_.clear();
-  encode(payload_, AnyBlock(RowBlock{table_index, {}}));
   for (; !values.empty(); values = values.subspan(column_count)) {
-    const std::size_t row_offset = payload_.size();
-    encode_parameters(payload_, values.first(column_count));
-    manifest_.digests[table_index].add_row(payload_.get_view().substr(row_offset));
+    TESSDB_RETURN_IF_ERROR(write_row(table_index, values.first(column_count)));
   }
-  return write_payload(payload_.get_view());
+  return flush_rows();
+}
+
+Status BackupWriter::write_row(std::uint32_t table_index, std::span<const ValueView> values) {
+  if (std::exchange(table_index_, table_index) != table_index ||
+      payload_.size() >= kRowBlockBytes) {
+    TESSDB_RETURN_IF_ERROR(flush_rows());
+  }
+  if (payload_.empty()) {
+    encode(payload_, AnyBlock(RowBlock{table_index, {}}));
+  }
+  const std::size_t row_offset = payload_.size();
+  encode_parameters(payload_, values);
+  manifest_.digests[table_index].add_row(payload_.get_view().substr(row_offset));
+  return {};
+}
+
+Status BackupWriter::flush_rows() {
+  Status status = payload_.empty() ? Status() : write_payload(payload_.get_view());
+  payload_.clear();
+  return status;
 }
 
 Status BackupWriter::write_trailer() {
+  TESSDB_RETURN_IF_ERROR(flush_rows());
   return write_payload(encode_to_string(AnyBlock(TrailerBlock{manifest_.digests})));
 }
 
-Result<BackupManifest> read_backup(InputFile& file, const BackupRowVisitor& visit_row) {
-  return BackupReader(file, visit_row).read_file();
+Result<BackupManifest> read_backup(InputFile& file, const BackupRowVisitor& visit_row,
+                                   const BackupHeaderVisitor& visit_header) {
+  return BackupReader(file, visit_row).read_file(visit_header);
 }
 
 }  // namespace tessdb::transfer

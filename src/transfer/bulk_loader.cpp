@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 
 #include "common/errors.h"
 #include "common/topology.h"
@@ -96,16 +97,28 @@ void BulkLoader::add_values(const std::vector<Value>& row) {
   std::ignore = add_row(row_bytes_.get_view(), 0);
 }
 
-Status BulkLoader::finish() {
+Status BulkLoader::flush_rows() {
+  std::vector<Queue*> open_queues;
   for (Queue& queue : queues_) {
     if (!queue.open_batch.get_bytes().empty()) {
-      seal_batch(queue);
+      open_queues.push_back(&queue);
     }
+  }
+  // If all loaders filled the first groups first, the balancer would move their partitions.
+  if (max_sent_batch_count_ < queues_.size()) {
+    std::ranges::shuffle(open_queues, std::random_device());
+  }
+  for (Queue* queue : open_queues) {
+    seal_batch(*queue);
   }
   while (sent_batch_count_ > 0 || (error_.is_ok() && sealed_batch_count_ > 0)) {
     poll_client(kRetryDelay);
   }
-  TESSDB_RETURN_IF_ERROR(error_);
+  return error_;
+}
+
+Status BulkLoader::finish() {
+  TESSDB_RETURN_IF_ERROR(flush_rows());
   for (const auto& [generation, epoch] : last_epoch_by_generation_) {
     TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(client_, epoch));
   }
@@ -135,14 +148,26 @@ void BulkLoader::seal_batch(Queue& queue) {
   queue.sealed_batches.push_back(std::exchange(queue.open_batch, {}));
   ++sealed_batch_count_;
   if (queue.sealed_batches.size() == 1) {
+    schedule_first_batch(queue);
+  }
+}
+
+void BulkLoader::schedule_first_batch(Queue& queue) {
+  if (!queue.sealed_batches.empty()) {
+    ready_queues_.push_back(&queue);
+  }
+  send_ready_batches();
+}
+
+void BulkLoader::send_ready_batches() {
+  while (error_.is_ok() && !ready_queues_.empty() && sent_batch_count_ < max_sent_batch_count_) {
+    Queue& queue = *ready_queues_.front();
+    ready_queues_.pop_front();
     send_first_batch(queue);
   }
 }
 
 void BulkLoader::send_first_batch(Queue& queue) {
-  if (!error_.is_ok() || queue.sealed_batches.empty()) {
-    return;
-  }
   const RowList& batch = queue.sealed_batches.front();
   decode_values(batch.get_bytes(), values_);
   const std::vector<Value> log_values =
@@ -157,11 +182,18 @@ void BulkLoader::send_first_batch(Queue& queue) {
       [this, &queue](const TransactionResult& result) { handle_result(queue, result); });
 }
 
+bool BulkLoader::is_retryable(ErrorCode code) const {
+  // An attempt with an unknown outcome can still execute after later batches.
+  const bool is_idempotent = policy_ == ConflictPolicy::kSkip && !has_generated_key();
+  return code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kDeadlineExceeded ||
+         (code == ErrorCode::kOutcomeUnknown && is_idempotent);
+}
+
 void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
   --sent_batch_count_;
   const ErrorCode code = result.get_code();
-  if (code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable ||
-      code == ErrorCode::kDeadlineExceeded) {
+  if (is_retryable(code)) {
     return schedule_retry(queue, result.get_status());
   }
   queue.first_refusal_time = kNever;
@@ -170,7 +202,7 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
   if (code == ErrorCode::kCheckViolation && check_violation.is_ok() &&
       queue.sealed_batches.front().size() == 1 && has_time_zone_check(table_)) {
     queue.check_violation = result.get_status();
-    return send_first_batch(queue);
+    return schedule_first_batch(queue);
   }
   const RowList batch = std::move(queue.sealed_batches.front());
   queue.sealed_batches.pop_front();
@@ -191,7 +223,7 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
   } else if (error_.is_ok()) {
     error_ = result.get_status();
   }
-  send_first_batch(queue);
+  schedule_first_batch(queue);
 }
 
 void BulkLoader::record_commit(std::size_t row_count, const TransactionResult& result) {
@@ -236,8 +268,9 @@ void BulkLoader::isolate_rejected_row(Queue& queue, const RowList& batch, const 
 void BulkLoader::poll_client(Duration max_wait) {
   for (const TimePoint now = std::chrono::steady_clock::now();
        !retries_.empty() && retries_.front().first <= now; retries_.pop_front()) {
-    send_first_batch(*retries_.front().second);
+    ready_queues_.push_back(retries_.front().second);
   }
+  send_ready_batches();
   client_.poll(max_wait);
 }
 

@@ -49,11 +49,18 @@ class BulkLoader {
   // Precondition: has_generated_key(), and no row has been added.
   void set_log(ImportLog& log) { log_ = &log; }
 
+  // Makes `loader_count` loaders of the table together send as many batches at a time as one does.
+  void share_concurrency(std::size_t loader_count) {
+    max_sent_batch_count_ = std::max<std::size_t>(queues_.size() / loader_count, 2);
+  }
+
   // Waits while too many rows are unwritten. Returns the error that ended the load, if any.
   Status add_row(ByteView row, std::uint64_t number);
   // Like add_row, with the number 0. get_error and finish report an error.
   void add_values(const std::vector<Value>& row);
-  // Waits until all rows are written and durable.
+  // Waits until all rows are written.
+  Status flush_rows();
+  // Likewise, and until they are durable.
   Status finish();
 
   [[nodiscard]] const LoadCounts& get_counts() const { return counts_; }
@@ -74,7 +81,10 @@ class BulkLoader {
 
   Queue& choose_queue(ByteView row);
   void seal_batch(Queue& queue);
+  void schedule_first_batch(Queue& queue);
+  void send_ready_batches();
   void send_first_batch(Queue& queue);
+  [[nodiscard]] bool is_retryable(ErrorCode code) const;
   void handle_result(Queue& queue, const TransactionResult& result);
   void record_commit(std::size_t row_count, const TransactionResult& result);
   void schedule_retry(Queue& queue, const Status& refusal);
@@ -94,6 +104,8 @@ class BulkLoader {
   std::vector<std::size_t> key_indexes_;  // In `columns_`, of the primary key; its size if absent.
   ImportLog* log_ = nullptr;
   std::vector<Queue> queues_;
+  std::size_t max_sent_batch_count_ = queues_.size();
+  std::deque<Queue*> ready_queues_;  // They wait only for max_sent_batch_count_.
   std::deque<std::pair<TimePoint, Queue*>> retries_;
   std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
   std::optional<ZoneConditions> zone_conditions_;

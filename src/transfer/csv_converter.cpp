@@ -44,6 +44,9 @@ Result<CsvConverter> CsvConverter::create(const TableSchema& table,
                                           const std::vector<std::string>& header,
                                           CsvDialect dialect, const TextConventions& conventions,
                                           const std::vector<std::string>& ignored_names) {
+  dialect.has_padded_header &= std::ranges::all_of(table.columns, [](const ColumnSchema& column) {
+    return absl::StripAsciiWhitespace(column.name) == column.name;
+  });
   CsvConverter converter(dialect, conventions);
   for (const std::string& name : header) {
     converter.columns_.emplace_back();
@@ -105,11 +108,12 @@ ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
           if (!accepts_null_row(fields.size())) {
             return;
           }
-          ++converted.null_row_count;
+          ++converted.readings.null_row_count;
         }
         row.clear();
         arena.clear();
-        if (const Status status = convert_record(fields, row, scratch, arena); status.is_ok()) {
+        if (const Status status = convert_record(fields, row, scratch, arena, converted.readings);
+            status.is_ok()) {
           converted.rows.add_row(row.get_view(), line);
         } else {
           converted.row_errors.push_back(fmt::format("line {}, {}", line, status.get_message()));
@@ -122,6 +126,53 @@ ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
 std::string_view CsvConverter::remove_guard(std::string_view text) const {
   return conventions_.has_apostrophe_guards ? remove_apostrophe_guard(text)
                                             : remove_formula_guard(text);
+}
+
+bool CsvConverter::is_text_field(std::size_t index) const {
+  return columns_[index] && columns_[index]->type == ValueType::kText;
+}
+
+// COPY and spreadsheets write the spaces of a text without quotes. They never write spaces in the
+// header, outside quotes or around another type, so those show that a person has aligned the
+// fields.
+bool CsvConverter::keeps_spaces(std::span<const CsvField> fields) const {
+  if (fields.size() != columns_.size()) {
+    return false;
+  }
+  bool is_aligned = dialect_.has_padded_header;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    is_aligned |= fields[index].has_padding &&
+                  (fields[index].has_quotes || !(is_text_field(index) || is_ignored_[index]));
+  }
+  return dialect_.keeps_spaces.value_or(!is_aligned);
+}
+
+bool CsvConverter::is_blank_record(std::span<const CsvField> fields) const {
+  const auto is_blank = [](const CsvField& field) {
+    return !field.has_quotes && field.text.empty();
+  };
+  return std::ranges::all_of(fields, is_blank) &&
+         (std::ranges::none_of(fields, &CsvField::has_padding) || !keeps_spaces(fields));
+}
+
+std::optional<std::string_view> CsvConverter::read_text(const CsvField& field, bool has_data_spaces,
+                                                        ReadingCounts& readings) const {
+  std::string_view text = field.text;
+  if (field.has_padding && !field.has_quotes) {
+    ++(has_data_spaces ? readings.kept_space_count : readings.removed_space_count);
+    text = has_data_spaces ? field.padded_text : text;
+  }
+  if (text.empty() && !field.has_quotes) {
+    return std::nullopt;
+  }
+  // The export quotes each guarded text. Only a spreadsheet may have removed those quotes.
+  const bool may_be_guarded =
+      conventions_.has_apostrophe_guards ||
+      (conventions_.has_formula_guards && dialect_.quoting != text::CsvQuoting::kBackslash &&
+       (field.has_quotes || dialect_.has_windows_header));
+  const std::string_view unguarded = may_be_guarded ? remove_guard(text) : text;
+  readings.removed_guard_count += unguarded.size() < text.size() ? 1 : 0;
+  return unguarded;
 }
 
 // A record of empty fields is a row, as in COPY. If it cannot be one, it is a blank line.
@@ -148,10 +199,7 @@ void CsvConverter::find_max_sequence_values(ConvertedChunk& chunk) const {
 // Fitting the value here gives an error its line and column, and a row its final key.
 Result<ValueView> CsvConverter::convert_field(const ColumnSchema& column, std::string_view text,
                                               Buffer& scratch, ScratchArena& arena) const {
-  TESSDB_ASSIGN_OR_RETURN(
-      value,
-      parse_value(column.get_type(), column.type == ValueType::kText ? remove_guard(text) : text,
-                  conventions_, scratch));
+  TESSDB_ASSIGN_OR_RETURN(value, parse_value(column.get_type(), text, conventions_, scratch));
   Status error;
   const ValueView fitted = fit_value(value, column.modifier, arena, error);
   TESSDB_RETURN_IF_ERROR(error);
@@ -159,20 +207,35 @@ Result<ValueView> CsvConverter::convert_field(const ColumnSchema& column, std::s
 }
 
 Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch,
-                                    ScratchArena& arena) const {
+                                    ScratchArena& arena, ReadingCounts& readings) const {
   // Even an empty extra field can mean that an unquoted delimiter has shifted the values.
   if (fields.size() != columns_.size()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "column {}: the record has {} fields; expected {}, as in the header",
                       std::min(fields.size(), columns_.size()) + 1, fields.size(), columns_.size());
   }
+  const bool has_data_spaces = keeps_spaces(fields);
+  const bool may_be_escaped =
+      !dialect_.quoting && dialect_.delimiter == '\t' && !dialect_.has_windows_header;
   for (const std::size_t index : field_order_) {
     const std::optional<ColumnSchema>& column = columns_[index];
-    Result<ValueView> value = ValueView();
+    const CsvField& field = fields[index];
     // Programs that quote every field write null as a pair of quotes.
-    const bool is_text = column && column->type == ValueType::kText;
-    if (fields[index] && (is_text || !fields[index]->empty()) && !is_ignored_[index]) {
-      value = column ? convert_field(*column, *fields[index], scratch, arena)
+    std::optional<std::string_view> text;
+    if (is_text_field(index)) {
+      text = read_text(field, has_data_spaces, readings);
+    } else if (!field.text.empty() && !is_ignored_[index]) {
+      text = field.text;
+    }
+    Result<ValueView> value = ValueView();
+    if (text && may_be_escaped && !field.has_quotes && text::may_have_escapes(*text)) {
+      value =
+          make_error(ErrorCode::kInvalidArgument,
+                     "the value is {}, and its backslash may be an escape of COPY; pass --format "
+                     "text if it is, and otherwise --format csv",
+                     quote_excerpt(*text));
+    } else if (text) {
+      value = column ? convert_field(*column, *text, scratch, arena)
                      : Status(ErrorCode::kInvalidArgument, "the field is not empty");
     } else if (column && !column->is_nullable) {
       value =

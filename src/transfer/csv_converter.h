@@ -10,12 +10,28 @@
 
 namespace tessdb::transfer {
 
+// How often the converter has chosen one of two readings. The import reports them.
+struct ReadingCounts {
+  void add(const ReadingCounts& other) {
+    null_row_count += other.null_row_count;
+    kept_space_count += other.kept_space_count;
+    removed_space_count += other.removed_space_count;
+    removed_guard_count += other.removed_guard_count;
+  }
+
+  std::uint64_t null_row_count = 0;  // Records whose fields are all empty.
+  // The others count text values.
+  std::uint64_t kept_space_count = 0;
+  std::uint64_t removed_space_count = 0;
+  std::uint64_t removed_guard_count = 0;
+};
+
 struct ConvertedChunk {
   RowList rows;                                             // Each row's number is its line.
   std::vector<std::string> row_errors;                      // Each starts with "line N".
   Status file_error;                                        // Ends the import after `rows`.
   std::map<std::string, std::int64_t> max_sequence_values;  // By column.
-  std::uint64_t null_row_count = 0;                         // Of `rows` whose fields are all empty.
+  ReadingCounts readings;
 };
 
 // Converts CSV records to rows of a table. Immutable and thread-safe.
@@ -38,8 +54,14 @@ class CsvConverter {
 
   [[nodiscard]] std::string_view remove_guard(std::string_view text) const;
   [[nodiscard]] bool accepts_null_row(std::size_t field_count) const;
+  [[nodiscard]] bool is_text_field(std::size_t index) const;
+  [[nodiscard]] bool keeps_spaces(std::span<const CsvField> fields) const;
+  [[nodiscard]] bool is_blank_record(std::span<const CsvField> fields) const;
+  // Returns std::nullopt for null.
+  std::optional<std::string_view> read_text(const CsvField& field, bool has_data_spaces,
+                                            ReadingCounts& readings) const;
   Status convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch,
-                        ScratchArena& arena) const;
+                        ScratchArena& arena, ReadingCounts& readings) const;
   Result<ValueView> convert_field(const ColumnSchema& column, std::string_view text,
                                   Buffer& scratch, ScratchArena& arena) const;
   void find_max_sequence_values(ConvertedChunk& chunk) const;

@@ -44,7 +44,7 @@ void append_chunk(ConvertedChunk& chunk, const ConvertedChunk& next) {
   for (const auto& [column, value] : next.max_sequence_values) {
     chunk.max_sequence_values[column] = std::max(chunk.max_sequence_values[column], value);
   }
-  chunk.null_row_count += next.null_row_count;
+  chunk.readings.add(next.readings);
 }
 
 class CsvImport {
@@ -53,7 +53,7 @@ class CsvImport {
       : path_(file.get_path()),
         options_(options),
         report_(report),
-        reader_(file, choose_chunk_size(file)) {}
+        reader_(file, choose_chunk_size(file), options.dialect) {}
 
   Status run(Client& client, const std::function<Status()>& report_success) {
     TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(options_.table));
@@ -71,10 +71,7 @@ class CsvImport {
     const Status load_status = loader.finish();
     report_.counts = loader.get_counts();
     report_.counts.skipped_count += stored_row_count_;
-    if (null_row_count_ > 0) {
-      fmt::print(stderr, "{}: read {} lines that have only empty fields as rows of nulls\n", path_,
-                 null_row_count_);
-    }
+    print_readings();
     TESSDB_RETURN_IF_ERROR(input_status);
     TESSDB_RETURN_IF_ERROR(load_status);
     if (report_.rejected_count > 0) {
@@ -93,6 +90,25 @@ class CsvImport {
 
  private:
   using Conversions = std::deque<std::future<std::optional<ConvertedChunk>>>;
+
+  void print_readings() const {
+    const auto print_count = [&](std::uint64_t count, fmt::format_string<std::uint64_t&> text) {
+      if (count > 0) {
+        fmt::print(stderr, "{}: {}\n", path_, fmt::format(text, count));
+      }
+    };
+    print_count(readings_.null_row_count,
+                "read {} lines that have only empty fields as rows of nulls");
+    if (!options_.dialect.keeps_spaces) {
+      print_count(readings_.kept_space_count,
+                  "kept the spaces around {} unquoted text values; --spaces trim removes them");
+      print_count(readings_.removed_space_count,
+                  "removed the spaces around {} unquoted text values, because the header or their "
+                  "lines are padded; --spaces keep keeps them");
+    }
+    print_count(readings_.removed_guard_count,
+                "removed the formula guard of {} text values; --no-formula-guard keeps it");
+  }
 
   Result<CsvConverter> create_converter(const TableSchema& table) {
     std::optional<CsvConverter> converter;
@@ -199,7 +215,7 @@ class CsvImport {
           loader.add_row(chunk.rows.get_row(index), chunk.rows.get_number(index)));
     }
     progress_.add_rows(chunk.rows.size());
-    null_row_count_ += chunk.null_row_count;
+    readings_.add(chunk.readings);
     return chunk.file_error;
   }
 
@@ -220,7 +236,7 @@ class CsvImport {
   std::optional<ImportLog> log_;
   std::optional<RowHashCounts> omitted_rows_;
   std::uint64_t stored_row_count_ = 0;  // By the run that this import continues.
-  std::uint64_t null_row_count_ = 0;
+  ReadingCounts readings_;
   ProgressPrinter progress_{"importing"};
 };
 

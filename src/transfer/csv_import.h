@@ -1,7 +1,7 @@
 #pragma once
 
 #include "transfer/bulk_loader.h"
-#include "transfer/stream_file.h"
+#include "transfer/csv_reader.h"
 #include "transfer/value_text.h"
 
 namespace tessdb::transfer {
@@ -10,6 +10,7 @@ struct ImportOptions {
   std::string table;
   std::vector<std::string> ignored_columns;  // Names in the file's header.
   std::optional<char> delimiter;
+  CsvDialect dialect;  // As CsvReader takes it.
   // Without a decimal separator, a period is unambiguous unless the delimiter is a semicolon.
   TextConventions conventions{.decimal_separator = std::nullopt};
   ConflictPolicy conflict_policy = ConflictPolicy::kError;

@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "common/errors.h"
-#include "text/csv_field.h"
 
 namespace tessdb::transfer {
 namespace {
@@ -61,16 +60,18 @@ std::optional<char> parse_delimiter_declaration(ByteView line) {
              : std::nullopt;
 }
 
-// Sets `dialect.delimiter`. The result is empty for a blank line.
+// Sets the delimiter and the padding of `dialect`. The result is empty for a blank line.
 Result<std::vector<std::string>> split_header(ByteView line, std::uint64_t line_number,
                                               std::optional<char> delimiter, CsvDialect& dialect) {
   TESSDB_ASSIGN_OR_RETURN(chosen, delimiter ? *delimiter : detect_delimiter(line, line_number));
   dialect.delimiter = chosen;
+  dialect.has_padded_header = false;
   std::vector<std::string> names;
   TESSDB_RETURN_IF_ERROR(parse_csv_records(
       line, line_number, dialect, [&](std::uint64_t /*line*/, std::span<const CsvField> fields) {
         for (const CsvField& field : fields) {
-          names.emplace_back(field.value_or(""));
+          names.emplace_back(field.text);
+          dialect.has_padded_header |= field.has_padding;
         }
       }));
   return names;
@@ -84,13 +85,18 @@ Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dia
   std::deque<std::string> storage;  // One element for each field.
   for (std::uint64_t line = first_line, record_line = line; !text.empty() || !fields.empty();) {
     storage.resize(std::max(storage.size(), fields.size() + 1));
-    const Result<text::CsvFieldText> field =
-        text::consume_csv_field(text, {dialect.delimiter}, storage[fields.size()]);
+    const ByteView start = text;
+    const Result<CsvField> field =
+        text::consume_csv_field(text, dialect.get_syntax(), storage[fields.size()]);
     if (!field.is_ok()) {
       return make_error(field.get_code(), "line {}, column {}: {}", record_line, fields.size() + 1,
                         field.get_status().get_message());
     }
-    fields.push_back(field->has_quotes || !field->text.empty() ? field->text : CsvField());
+    fields.push_back(*field);
+    if (dialect.quoting == text::CsvQuoting::kBackslash) {
+      const bool is_null = start.substr(0, start.size() - text.size()) == text::kEscapedNull;
+      fields.back() = is_null ? CsvField() : CsvField{field->text, /*has_quotes=*/true};
+    }
     line += field->has_quotes ? std::ranges::count(field->text, dialect.line_end) : 0;
     const char terminator = consume_terminator(text, dialect);
     if (terminator == dialect.delimiter) {
@@ -111,8 +117,10 @@ Result<ByteView> CsvReader::read_start() {
     return Status(ErrorCode::kInvalidArgument,
                   "line 1: the encoding is not UTF-8; convert UTF-16 with iconv");
   }
-  text.remove_prefix(text.starts_with(kUtf8ByteOrderMark) ? kUtf8ByteOrderMark.size() : 0);
+  const bool has_byte_order_mark = text.starts_with(kUtf8ByteOrderMark);
+  text.remove_prefix(has_byte_order_mark ? kUtf8ByteOrderMark.size() : 0);
   const ByteView line_break = text.substr(std::min(text.find_first_of("\r\n"), text.size()));
+  dialect_.has_windows_header = has_byte_order_mark || line_break.starts_with('\r');
   if (line_break.starts_with('\r') && line_break.find_first_not_of('\r') != line_break.find('\n')) {
     dialect_.line_end = '\r';
   }
@@ -123,6 +131,9 @@ Result<ByteView> CsvReader::read_start() {
 
 Status CsvReader::read_header(std::optional<char> delimiter, const HeaderHandler& accept_header) {
   TESSDB_ASSIGN_OR_RETURN(text, read_start());
+  if (dialect_.quoting == text::CsvQuoting::kBackslash) {
+    delimiter = delimiter.value_or('\t');
+  }
   // Of the line with the most names, which was most likely meant as the header.
   Status error = make_error(ErrorCode::kInvalidArgument,
                             "no header line ends within the first {} bytes", buffered_.text.size());
@@ -165,7 +176,7 @@ Result<CsvChunk> CsvReader::read_chunk() {
     const std::size_t size =
         read_count == 0 ? buffered_.text.size()
                         : text::measure_whole_records(buffered_.text.get_view(),
-                                                      {dialect_.delimiter}, dialect_.line_end);
+                                                      dialect_.get_syntax(), dialect_.line_end);
     if (read_count == 0 || size > 0) {
       return take_prefix(size);
     }

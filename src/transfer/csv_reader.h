@@ -2,12 +2,12 @@
 
 // CSV syntax: splitting a file into chunks of whole records, and parsing one chunk.
 
-#include <algorithm>
 #include <functional>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "text/csv_field.h"
 #include "transfer/stream_file.h"
 
 namespace tessdb::transfer {
@@ -15,6 +15,16 @@ namespace tessdb::transfer {
 struct CsvDialect {
   char delimiter = ',';
   char line_end = '\n';  // Also for CRLF.
+  // kBackslash for the text format of COPY. If it is unknown, the file is read as kWholeField.
+  std::optional<text::CsvQuoting> quoting{};
+  // Whether spaces around unquoted text are data. If it is unknown, each record decides.
+  std::optional<bool> keeps_spaces{};
+  bool has_padded_header = false;
+  bool has_windows_header = false;  // It has a byte order mark or CRLF, as spreadsheets save it.
+
+  [[nodiscard]] text::CsvSyntax get_syntax() const {
+    return {delimiter, quoting.value_or(text::CsvQuoting::kWholeField)};
+  }
 };
 
 struct CsvChunk {
@@ -22,15 +32,11 @@ struct CsvChunk {
   std::uint64_t first_line = 1;
 };
 
-// An empty field without quotes is std::nullopt. Spaces around a field are not part of it.
-using CsvField = std::optional<std::string_view>;
+// In the text format of COPY, null is an empty field, and every other field has `has_quotes`.
+using CsvField = text::CsvFieldText;
 using CsvRecordVisitor = std::function<void(std::uint64_t line, std::span<const CsvField>)>;
 
-inline bool is_blank_record(std::span<const CsvField> fields) {
-  return std::ranges::none_of(fields, &CsvField::has_value);
-}
-
-// Visits each record with the line on which it starts. A blank line has the one field std::nullopt.
+// Visits each record with the line on which it starts. A blank line has one empty field.
 // Text after a closing quote ends the parsing, because it makes all later record boundaries
 // uncertain.
 Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dialect,
@@ -38,7 +44,9 @@ Status parse_csv_records(ByteView text, std::uint64_t first_line, CsvDialect dia
 
 class CsvReader {
  public:
-  CsvReader(InputFile& file, std::size_t chunk_size) : file_(file), chunk_size_(chunk_size) {}
+  // The header sets the other fields of `dialect` than `quoting` and `keeps_spaces`.
+  CsvReader(InputFile& file, std::size_t chunk_size, CsvDialect dialect = {})
+      : file_(file), chunk_size_(chunk_size), dialect_(dialect) {}
 
   // Returns an error unless it accepts the line with these fields as the header.
   using HeaderHandler = std::function<Status(const std::vector<std::string>& names, CsvDialect)>;

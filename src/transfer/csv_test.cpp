@@ -35,6 +35,28 @@ TEST(CsvTest, KeepsNullEmptyTextAndSpecialCharactersApart) {
   EXPECT_THAT(convert_csv_text(text)->lines, ElementsAre(2, 3, 4, 5, 7));
 }
 
+TEST(CsvTest, SpacesAroundTextAreDataUnlessOtherFieldsArePadded) {
+  const auto convert = [](const std::string& text) { return convert_csv_text(text)->csv; };
+  EXPECT_EQ(convert("id,full_name\n1, a\n2,a\t\n3, \n"),
+            "id,full_name\n1,\" a\"\n2,\"a\t\"\n3,\" \"\n");
+  for (const char* text : {"id, full_name\n1, a\n2, \n", "id,full_name \n1,a \n2, \n",
+                           "id,full_name\n1 , a\n   \n 2,  \n , \n"}) {
+    EXPECT_EQ(convert(text), "id,full_name\n1,a\n2,\n") << text;
+  }
+}
+
+TEST(CsvTest, UnquotedGuardIsDataUnlessASpreadsheetSavedIt) {
+  EXPECT_EQ(convert_csv_text("id,full_name\n1,'\t=1\n")->csv, "id,full_name\n1,\"'\t'\t=1\"\n");
+  EXPECT_EQ(convert_csv_text("id,full_name\r\n1,'\t=1\r\n")->csv, "id,full_name\n1,\"'\t=1\"\n");
+}
+
+TEST(CsvTest, RejectsWhatMayBeAnEscapeOfCopy) {
+  const ConvertedFile file =
+      *convert_csv_text("id\tfull_name\n1\t\\N\n2\ta\\nb\n3\tC:\\Users\n4\t\"a\\nb\"\n");
+  EXPECT_THAT(file.row_errors, ElementsAre(HasSubstr("--format text"), HasSubstr("--format text")));
+  EXPECT_THAT(file.lines, ElementsAre(4, 5));
+}
+
 TEST(CsvTest, SkipsTitlesAndAQuotedDelimiterLine) {
   for (const std::string_view text :
        {"Subscribers\nid,full_name,d\n1,a,\n", "Report, 2024; final\n\nid,full_name,d\n1,a,\n",

@@ -52,7 +52,8 @@ void CsvWriter::append_text_field(Buffer& output, std::string_view text) {
   const bool has_delimiter = std::ranges::any_of(
       text, [](char byte) { return byte == ',' || byte == ';' || byte == '\t' || byte == '|'; });
   text::append_csv_field(output, text, {format_.delimiter},
-                         text.empty() || has_delimiter || text == kEndOfCopyData);
+                         text.empty() || has_delimiter || text == kEndOfCopyData ||
+                             (format_.delimiter == '\t' && text::may_have_escapes(text)));
 }
 
 void CsvWriter::append_terminator(Buffer& output, std::size_t column_index) const {

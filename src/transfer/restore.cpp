@@ -1,12 +1,18 @@
 #include "transfer/restore.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <deque>
 #include <filesystem>
+#include <set>
+#include <thread>
 
 #include "common/errors.h"
+#include "common/user_text.h"
 #include "engine/program/hidden_tables.h"
-#include "engine/program/padded_keys.h"
 #include "engine/program/sequences.h"
+#include "engine/program/table.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_loader.h"
 #include "transfer/durable_wait.h"
@@ -28,15 +34,26 @@ Status check_existing_table(const TableSchema& table, std::uint64_t backup_id, b
                     is_resuming ? ", and no restore of this backup into it was interrupted" : "");
 }
 
-Status create_tables(Client& client, const BackupManifest& manifest, bool is_resuming) {
+Status create_tables(Client& client, const BackupManifest& manifest,
+                     const RestoreOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(existing_tables, client.list_tables());
   std::vector<TableSchema> missing_tables;
-  for (const TableSchema& table : manifest.tables) {
+  for (TableSchema table : manifest.tables) {
+    if (options.keeps_expired_rows) {
+      table.expiry_column.clear();
+    }
     const auto existing = std::ranges::find(existing_tables, table.name, &TableSchema::name);
     if (existing == existing_tables.end()) {
-      missing_tables.push_back(table);
-    } else {
-      TESSDB_RETURN_IF_ERROR(check_existing_table(*existing, manifest.id, is_resuming));
+      missing_tables.push_back(std::move(table));
+      continue;
+    }
+    TESSDB_RETURN_IF_ERROR(check_existing_table(*existing, manifest.id, options.is_resuming));
+    if (existing->expiry_column != table.expiry_column) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the restore of table '{}' was started {} --keep-expired; resume it likewise, "
+          "or drop the table",
+          table.name, options.keeps_expired_rows ? "without" : "with");
     }
   }
   for (TableSchema& table : missing_tables) {
@@ -44,6 +61,24 @@ Status create_tables(Client& client, const BackupManifest& manifest, bool is_res
     TESSDB_RETURN_IF_ERROR(client.create_table(table));
   }
   return {};
+}
+
+// An object that exists with the same definition stays, so a restore can be resumed.
+Result<std::vector<SqlObjectChange>> list_missing_objects(Client& client,
+                                                          const BackupManifest& manifest) {
+  TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
+  std::vector<SqlObjectChange> changes;
+  for (const SqlObject& object : manifest.sql_objects) {
+    const auto existing =
+        std::ranges::lower_bound(schema.sql_objects, object.name, {}, &SqlObject::name);
+    if (existing == schema.sql_objects.end() || existing->name != object.name) {
+      changes.push_back({object.name, "", object.definition});
+    } else if (*existing != object) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "{} exists with another definition; drop it first", object.name);
+    }
+  }
+  return changes;
 }
 
 // Returns the IDs of the tables of `manifest`, with 0 for those that do not exist.
@@ -73,12 +108,43 @@ Status check_tables_kept(Client& client, const BackupManifest& manifest,
 
 using TableIndexes = std::vector<std::optional<std::size_t>>;
 
+// A copy beside its original must not share the names of its indexes, which SQL keeps unique, or
+// its foreign keys, which would restrict the live tables.
+void rename_table(TableSchema& table, const std::string& name) {
+  const auto rename_part = [&](std::string& part) {
+    const std::size_t prefix_size = part.starts_with(table.name + '_') ? table.name.size() + 1 : 0;
+    part = name + '_' + part.substr(prefix_size);
+  };
+  std::ranges::for_each(table.unique_keys, rename_part, &UniqueKeySchema::name);
+  std::ranges::for_each(table.indexes, rename_part, &IndexSchema::name);
+  if (!table.annotation.empty()) {
+    rename_part(table.annotation);
+  }
+  for (ColumnSchema& column : table.columns) {
+    std::vector<std::string> lines = absl::StrSplit(column.annotation, '\n');
+    std::erase_if(lines,
+                  [](const std::string& line) { return line.starts_with("sql_foreign_key:"); });
+    column.annotation = absl::StrJoin(lines, "\n");
+  }
+  table.name = name;
+}
+
 // The commands of 0.3.0 save hidden tables like any other. Their rows refer to the tables of
 // another cluster. Returns the remaining index of each table of the file.
-TableIndexes remove_hidden_tables(BackupManifest& manifest) {
+Result<TableIndexes> select_restored_tables(BackupManifest& manifest,
+                                            const std::map<std::string, std::string>& new_names) {
+  for (const auto& [name, new_name] : new_names) {
+    if (std::ranges::count(manifest.tables, name, &TableSchema::name) == 0) {
+      return make_error(ErrorCode::kUnknownTable, "the backup has no table {}",
+                        quote_excerpt(name));
+    }
+  }
+  const auto is_omitted = [&](const std::string& name) {
+    return is_hidden_table(name) || (!new_names.empty() && !new_names.contains(name));
+  };
   TableIndexes indexes;
   for (std::ptrdiff_t index = 0; index < std::ssize(manifest.tables);) {
-    if (is_hidden_table(manifest.tables[index].name)) {
+    if (is_omitted(manifest.tables[index].name)) {
       manifest.tables.erase(manifest.tables.begin() + index);
       manifest.digests.erase(manifest.digests.begin() + index);
       indexes.emplace_back();
@@ -86,6 +152,22 @@ TableIndexes remove_hidden_tables(BackupManifest& manifest) {
       indexes.emplace_back(index++);
     }
   }
+  if (new_names.empty()) {
+    return indexes;
+  }
+  std::erase_if(manifest.sequences,
+                [&](const SequenceValue& sequence) { return is_omitted(sequence.table); });
+  for (SequenceValue& sequence : manifest.sequences) {
+    sequence.table = new_names.at(sequence.table);
+  }
+  for (TableSchema& table : manifest.tables) {
+    if (const std::string& name = new_names.at(table.name); name != table.name) {
+      rename_table(table, name);
+    }
+  }
+  manifest.sql_objects.clear();
+  // The end of a restore opens every table with its ID.
+  manifest.id = hash_partition_key(encode_to_string(manifest.id, new_names)) | 1;
   return indexes;
 }
 
@@ -103,16 +185,47 @@ Status load_rows(Client& client, const std::string& path, const std::vector<Tabl
   };
   TESSDB_ASSIGN_OR_RETURN(file, InputFile::open(path));
   TESSDB_RETURN_IF_ERROR(read_backup(file, load_row).get_status());
+  // The tables then share one wait for durability.
+  for (BulkLoader& loader : loaders) {
+    TESSDB_RETURN_IF_ERROR(loader.flush_rows());
+  }
   for (BulkLoader& loader : loaders) {
     TESSDB_RETURN_IF_ERROR(loader.finish());
   }
   return {};
 }
 
-// Also lists the tables in which no char value has trailing spaces.
+Status advance_sequences(Client& client, const std::vector<SequenceValue>& sequences) {
+  std::set<Epoch> epochs;
+  for (const SequenceValue& sequence : sequences) {
+    const TransactionResult result = client.execute(
+        build_sequence_advance(sequence.table, sequence.column), {sequence.last_value});
+    TESSDB_RETURN_IF_ERROR(result.get_status());
+    epochs.insert(result.get_epoch());
+  }
+  for (const Epoch epoch : epochs) {
+    TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(client, epoch));
+  }
+  return {};
+}
+
+std::uint64_t count_expired_rows(const ScanPage& page, const TableSchema& table, Timestamp now) {
+  const std::size_t index =
+      std::ranges::find(table.columns, table.expiry_column, &ColumnSchema::name) -
+      table.columns.begin();
+  std::uint64_t count = 0;
+  visit_rows(page, [&](std::span<const ValueView> row) {
+    count += !row[index].is_null() && row[index].get_timestamp() <= now ? 1 : 0;
+  });
+  return count;
+}
+
+// Also lists the tables in which no char value has trailing spaces, and counts the expired rows.
 Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tables,
                             const std::vector<TableDigest>& expected_digests,
-                            std::vector<std::string>& trimmed_tables) {
+                            std::vector<std::string>& trimmed_tables,
+                            std::vector<std::uint64_t>& expired_counts) {
+  expired_counts.assign(tables.size(), 0);
   std::vector<bool> has_padding(tables.size());
   std::vector<TableDigest> digests(tables.size());
   ProgressPrinter progress("comparing");
@@ -129,6 +242,10 @@ Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tabl
       encode_parameters(encoded_row, row);
       digests[page.query_index].add_row(encoded_row.get_view());
     });
+    if (const TableSchema& table = tables[page.query_index]; !table.expiry_column.empty()) {
+      expired_counts[page.query_index] +=
+          count_expired_rows(page, table, client.get_cluster_time());
+    }
     progress.add_rows(page.rows.get_row_count());
     return Status();
   };
@@ -150,11 +267,10 @@ Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tabl
   return wait_for_durable_epoch(client, epoch);
 }
 
-Status open_tables(Client& client, std::uint64_t backup_id,
-                   const std::vector<std::string>& trimmed_tables) {
+// `start` begins a schema change, and passes its result to the callback.
+Status make_durable_change(Client& client, const std::function<void(TransactionCallback)>& start) {
   std::optional<TransactionResult> result;
-  client.finish_restore_async(
-      backup_id, [&](const TransactionResult& reply) { result = reply; }, trimmed_tables);
+  start([&](const TransactionResult& reply) { result = reply; });
   while (!result) {
     client.poll(1s);
   }
@@ -162,35 +278,61 @@ Status open_tables(Client& client, std::uint64_t backup_id,
                          : result->get_status();
 }
 
+// The servers remove the trailing spaces that release 0.1.0 stored in char columns.
+Status wait_for_char_migration(Client& client, const std::vector<TableSchema>& tables) {
+  while (true) {
+    TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
+    if (std::ranges::none_of(tables, [&](const TableSchema& table) {
+          return schema.untrimmed_tables.contains(table.name);
+        })) {
+      return {};
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
 }  // namespace
 
-Result<BackupManifest> restore_backup(Client& client, const std::string& path, bool is_resuming) {
+Result<RestoreReport> restore_backup(Client& client, const std::string& path,
+                                     const RestoreOptions& options) {
   if (std::error_code error;
       path == kStandardStreamPath || std::filesystem::is_other(path, error)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is a stream; expected a file, because it is read twice", path);
   }
   TESSDB_ASSIGN_OR_RETURN(manifest, verify_backup(path));
-  const TableIndexes indexes = remove_hidden_tables(manifest);
-  TESSDB_RETURN_IF_ERROR(create_tables(client, manifest, is_resuming));
-  TESSDB_ASSIGN_OR_RETURN(table_ids, fetch_table_ids(client, manifest));
-  for (const SequenceValue& sequence : manifest.sequences) {
-    TESSDB_RETURN_IF_ERROR(client
-                               .execute(build_sequence_advance(sequence.table, sequence.column),
-                                        {sequence.last_value}, {.waits_for_durability = true})
-                               .get_status());
+  TESSDB_ASSIGN_OR_RETURN(indexes, select_restored_tables(manifest, options.new_names));
+  TESSDB_ASSIGN_OR_RETURN(missing_objects, list_missing_objects(client, manifest));
+  TESSDB_RETURN_IF_ERROR(create_tables(client, manifest, options));
+  if (!missing_objects.empty()) {
+    TESSDB_RETURN_IF_ERROR(make_durable_change(client, [&](TransactionCallback callback) {
+      client.change_sql_objects_async(missing_objects, std::move(callback));
+    }));
   }
+  TESSDB_ASSIGN_OR_RETURN(table_ids, fetch_table_ids(client, manifest));
+  TESSDB_RETURN_IF_ERROR(advance_sequences(client, manifest.sequences));
   std::vector<TableSchema> tables = manifest.tables;
   for (TableSchema& table : tables) {
     table.name += kRestoringSuffix;
   }
   TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables, indexes));
   std::vector<std::string> trimmed_tables;
-  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan(
-      [&] { return compare_with_cluster(client, tables, manifest.digests, trimmed_tables); }));
+  std::vector<std::uint64_t> expired_counts;
+  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] {
+    return compare_with_cluster(client, tables, manifest.digests, trimmed_tables, expired_counts);
+  }));
   TESSDB_RETURN_IF_ERROR(check_tables_kept(client, manifest, table_ids));
-  TESSDB_RETURN_IF_ERROR(open_tables(client, manifest.id, trimmed_tables));
-  return std::move(manifest);
+  TESSDB_RETURN_IF_ERROR(make_durable_change(client, [&](TransactionCallback callback) {
+    client.finish_restore_async(manifest.id, std::move(callback), trimmed_tables);
+  }));
+  TESSDB_RETURN_IF_ERROR(wait_for_char_migration(client, manifest.tables));
+  RestoreReport report{std::move(manifest)};
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    if (const TableSchema& table = report.manifest.tables[index]; !table.expiry_column.empty()) {
+      report.expired_row_counts[table.name] = expired_counts[index];
+    }
+  }
+  return report;
 }
 
 }  // namespace tessdb::transfer

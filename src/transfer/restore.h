@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "tessdb/client.h"
@@ -7,10 +8,25 @@
 
 namespace tessdb::transfer {
 
+struct RestoreOptions {
+  bool is_resuming = false;
+  bool keeps_expired_rows = false;  // The tables are created without an expiry column.
+  // The tables to restore, each with the name that it gets. If it is empty, all are, and also the
+  // SQL objects.
+  std::map<std::string, std::string> new_names;
+};
+
+struct RestoreReport {
+  BackupManifest manifest;
+  // For the tables of the backup that have an expiry column: the rows that are past their time.
+  std::map<std::string, std::uint64_t> expired_row_counts;
+};
+
 // Verifies the file, creates its tables, loads the rows, compares a snapshot of the tables with the
 // backup, and opens the tables to programs. Then it waits until all of that is durable. None of the
 // tables may exist, unless `is_resuming` and an interrupted restore of this backup has created it.
 // Precondition: `client` is caller-driven.
-Result<BackupManifest> restore_backup(Client& client, const std::string& path, bool is_resuming);
+Result<RestoreReport> restore_backup(Client& client, const std::string& path,
+                                     const RestoreOptions& options);
 
 }  // namespace tessdb::transfer

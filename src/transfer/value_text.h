@@ -19,6 +19,7 @@ struct TextConventions {
   std::optional<absl::TimeZone> time_zone{};
   // Whether the formulas of a CSV file are guarded by an apostrophe alone.
   bool has_apostrophe_guards = false;
+  bool has_formula_guards = true;  // Those that the export writes.
 };
 
 // The result refers to `text` or to `scratch`. An error names the value and the expected form.

@@ -5,13 +5,8 @@ import os
 import pytest
 
 from harness.bench import BackgroundLoad, load_workload
+from harness.cluster import STABLE_VIEW_SETTINGS
 from harness.programs import BUILD_DIRECTORY, IS_SANITIZED, read_peak_resident_bytes, run_program
-
-# A change of primary aborts a scan, so a busy machine must not cause one. A sanitized worker also
-# executes the largest transactions for longer than the default timeouts.
-LONG_TIMEOUTS = {f"membership.{name}_timeout": "60s"
-                 for name in ("min_suspicion", "exclusion", "slow_node")}
-LONG_TIMEOUTS |= {"durability.max_durable_lag": "60s"}
 
 
 def run_cluster_tests(cluster, test_filter):
@@ -25,8 +20,10 @@ def run_cluster_tests(cluster, test_filter):
 @pytest.mark.parametrize("node_count, replica_count, worker_count", [
     pytest.param(4, 2, 1, marks=pytest.mark.sanitizer), (2, 2, 4), (6, 3, 1), (3, 3, 4)])
 def test_library(start_cluster, node_count, replica_count, worker_count):
+    # A change of primary aborts a scan, and a sanitized worker executes the largest transactions
+    # for longer than the default timeouts.
     cluster = start_cluster(node_count=node_count, replica_count=replica_count,
-                            worker_count=worker_count, settings=LONG_TIMEOUTS)
+                            worker_count=worker_count, settings=STABLE_VIEW_SETTINGS)
     run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*:*RequestTest.*")
 
 
@@ -48,7 +45,7 @@ def test_closed_clients_do_not_count_as_sessions(start_cluster):
 
 def test_server_limits(start_cluster):
     cluster = start_cluster(node_count=2,
-                            settings={**LONG_TIMEOUTS, "network.max_client_connections": 4})
+                            settings=STABLE_VIEW_SETTINGS | {"network.max_client_connections": 4})
     run_cluster_tests(cluster, "ServerLimitTest.*")
 
 
@@ -93,6 +90,7 @@ def test_update_session_example(cluster):
     "LongReadsInAllPartitions", "LongWritesInAllPartitions", "LargestPrograms",
     "DistinctPrograms", "LongUniqueKeys", "LargeReadSets", "SmallSchemaChanges",
     "LargeSchemaChanges"])
+@pytest.mark.timing
 def test_large_requests_beside_charging(start_small_cluster, name):
     share_bytes = 512 * 2**20
     cluster = start_small_cluster(share_bytes)

@@ -3,6 +3,7 @@
 import concurrent.futures
 import ctypes
 import os
+import re
 import select
 import signal
 import time
@@ -60,12 +61,7 @@ def test_absent_node_replaces_its_peer_after_a_cluster_stop(start_cluster, node_
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 
-def advises_declaration_of_the_empty_disk(status):
-    blocker = status.get("blocked") or {}
-    return "is an old copy" in blocker.get("reason", "") and blocker["command"].endswith("--node 1")
-
-
-def test_empty_disk_of_a_declared_peer_does_not_hide_the_witness_log(start_cluster):
+def test_empty_disk_of_a_peer_does_not_hide_the_witness_log(start_cluster):
     cluster = start_cluster(node_count=2)
     client = open_client(cluster)
     key = client.find_key(0)
@@ -78,10 +74,6 @@ def test_empty_disk_of_a_declared_peer_does_not_hide_the_witness_log(start_clust
         cluster.wait_for_exit(node_id)
     cluster.erase_disks(1)
     cluster.start_nodes(ARBITRATOR, 1, 2)
-    # Until all three processes answer, the advice concerns the missing quorum.
-    cluster.wait_for_status(advises_declaration_of_the_empty_disk, "the advice")
-    result = cluster.run_command("cluster", "declare-stopped", "--node", 1, "--yes")
-    assert "withdrawn" not in result.stderr
     assert client.wait_until_ok("read", "balance", key).values == ["7"]
 
 
@@ -104,10 +96,10 @@ def test_witness_log_reaches_the_last_watermark_of_a_cluster_stop(start_cluster,
 
 
 def kill_arbitrator_as_it_becomes_a_witness(cluster):
-    """Pause the first rack, and kill the arbitrator when it has renamed a file in /dev/shm."""
+    """Pause the first rack, and kill the arbitrator when it has renamed the mirror of a log."""
     in_moved_to = 0x80
     directory = cluster.get_data_directory(ARBITRATOR).stat()
-    prefix = f"tessdb-{directory.st_dev}-{directory.st_ino}.".encode()
+    pattern = re.compile(rf"tessdb-{directory.st_dev}-{directory.st_ino}\.(?!replica)".encode())
     libc = ctypes.CDLL(None)
     if (descriptor := libc.inotify_init()) < 0:
         pytest.skip("no inotify instance is available")
@@ -118,7 +110,7 @@ def kill_arbitrator_as_it_becomes_a_witness(cluster):
             cluster.send_signal(signal.SIGSTOP, 1, 3)
             while time.monotonic() < deadline and not (
                     select.select([descriptor], [], [], 1)[0]
-                    and prefix in os.read(descriptor, 65536)):
+                    and pattern.search(os.read(descriptor, 65536))):
                 pass
             os.kill(cluster.get_pid(ARBITRATOR), signal.SIGKILL)
     finally:
@@ -184,8 +176,7 @@ def test_graceful_stops_without_the_arbitrator_keep_commits(start_cluster):
     assert stored_value >= writer.list_acknowledged(0)[-1][0]
 
 
-@pytest.mark.parametrize("is_leader", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="OPS151: the leader trusts its own link", raises=AssertionError))])
+@pytest.mark.parametrize("is_leader", [False, True])
 def test_graceful_stop_behind_a_broken_link_to_the_arbitrator_refuses_no_write(start_cluster,
                                                                                is_leader):
     cluster = start_cluster(partitionable=True)
@@ -206,7 +197,7 @@ def test_graceful_stop_behind_a_broken_link_to_the_arbitrator_refuses_no_write(s
         cluster.send_signal(signal.SIGTERM, node_id)
         time.sleep(2)
         writer.stop()
-        return [reply.message for _, reply in writer.writes if "is exiting" in reply.message]
+        return [reply.message for _, reply in writer.writes if reply.code == "unavailable"]
 
     with concurrent.futures.ThreadPoolExecutor(1) as executor:  # It changes its namespace.
         assert executor.submit(write_during_stop).result() == []

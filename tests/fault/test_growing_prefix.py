@@ -4,6 +4,7 @@ import itertools
 import time
 
 import psycopg
+import pytest
 
 from harness.sql_servers import open_gateway
 
@@ -20,6 +21,7 @@ def advance_queue(connection, batch_index):
                        [first - (QUEUE_BATCH_COUNT - 1) * BATCH_ROW_COUNT])
 
 
+@pytest.mark.timing
 def test_node_rejoins_while_prefix_grows(start_cluster):
     cluster = start_cluster(node_count=2, settings={
         "replication.min_copy_bytes_per_second": "1MiB",

@@ -24,6 +24,7 @@ def list_lossy_nodes(cluster):
 
 
 @pytest.mark.parametrize("scenario", scenarios.NETWORK_SCENARIOS)
+@pytest.mark.timing
 def test_partition_breaks_no_guarantee(start_cluster, under_load, two_groups, scenario):
     cluster = start_cluster(partitionable=True, **two_groups)
     with under_load(cluster) as trial:
@@ -42,6 +43,7 @@ def test_checker_reports_a_split_in_which_both_clients_are_served(cluster):
         history.check_guarantees([Split(0, time.time_ns())])
 
 
+@pytest.mark.timing
 def test_twelve_nodes_rejoin_after_a_split_and_serve_alone(start_cluster, under_load):
     cluster = start_cluster(partitionable=True, node_count=24)
     with under_load(cluster) as trial:
@@ -54,6 +56,7 @@ def test_twelve_nodes_rejoin_after_a_split_and_serve_alone(start_cluster, under_
     assert not list_lossy_nodes(cluster)
 
 
+@pytest.mark.timing
 def test_readmission_does_not_wait_for_tcp_retransmissions(start_cluster):
     cluster = start_cluster(partitionable=True, node_count=4)
     load_workload(cluster, 2000)

@@ -2,6 +2,7 @@
 
 import shlex
 import signal
+import time
 
 import pytest
 
@@ -71,6 +72,41 @@ def test_printed_command_omits_the_nodes_of_an_offline_group(cluster):
     prompt = cluster.run_command("cluster", "declare-stopped", "--node", "0,1,2,3", check=False,
                                  input="no\n")
     assert "Do not erase" in prompt.stdout + prompt.stderr
+
+
+def test_printed_command_omits_an_offline_group_after_a_cluster_stop(cluster):
+    cluster.wait_until_healthy()
+    for node_id in (2, 1):
+        cluster.wait_for_durable_epochs()
+        cluster.kill_nodes(node_id)
+    cluster.wait_for_status(lambda status: status["offline_groups"], "the offline group")
+    cluster.wait_for_durable_epochs(25)
+    cluster.kill_nodes(4)
+    cluster.wait_for_durable_epochs()
+    cluster.run_command("cluster", "stop")
+    for node_id in (ARBITRATOR, 3):
+        cluster.wait_for_exit(node_id)
+    cluster.erase_disks(3)
+    cluster.start_nodes(ARBITRATOR, 3, 4)
+    cluster.wait_for_status(lambda status: (status["blocked"] or {}).get("command")
+                            and "node 1" in status["blocked"]["reason"], "the advice")
+    assert cluster.get_status()["blocked"]["command"].endswith("--node 3")
+    cluster.run_command("cluster", "declare-stopped", "--node", 3, "--yes")
+    cluster.start_nodes(1, 2)
+    cluster.wait_until_live()
+
+
+def test_no_command_gives_up_the_last_disk_of_a_group(cluster):
+    cluster.wait_until_healthy()
+    cluster.pause_and_kill_nodes(*cluster.process_ids)
+    cluster.erase_disks(3)
+    cluster.start_nodes(ARBITRATOR, 1, 2, 3)
+    cluster.wait_for_status(lambda status: "node 4" in str(status["blocked"]), "the reason")
+    for _ in range(10):
+        time.sleep(0.3)
+        assert (cluster.get_status()["blocked"] or {}).get("command") is None
+    cluster.start_nodes(4)
+    cluster.wait_until_live()
 
 
 def test_status_names_the_group_whose_node_replaces_the_arbitrator(cluster):

@@ -5,11 +5,14 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.cluster import ARBITRATOR
 from harness.programs import run_program
 from harness.waiting import wait_until
 
 
+@pytest.mark.timing
 def test_24_nodes_on_one_core_reconnect_after_a_split(start_cluster):
     cluster = start_cluster(partitionable=True, node_count=24)
     cluster.wait_until_healthy()
@@ -23,6 +26,7 @@ def test_24_nodes_on_one_core_reconnect_after_a_split(start_cluster):
                "the return of all nodes", timeout_seconds=20)
 
 
+@pytest.mark.timing
 def test_status_waits_longer_while_processes_answer_late(cluster):
     cluster.send_signal(signal.SIGSTOP, 1, 2, 3)
     with ThreadPoolExecutor() as executor:

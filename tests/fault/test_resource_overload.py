@@ -44,6 +44,7 @@ def write_rows(server, key, end_time):
     return commit_times
 
 
+@pytest.mark.timing
 def test_commits_continue_on_overloaded_slow_disks(start_cluster, tmp_path, monkeypatch):
     library_path = tmp_path / "slow_disk.so"
     run_program(["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"], input=SLOW_DISK_SOURCE)

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from harness.cluster import ARBITRATOR
+from harness.cluster import ARBITRATOR, STABLE_VIEW_SETTINGS
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -33,7 +33,10 @@ def wait_for_takeover_status(cluster, expected):
 @pytest.mark.parametrize("is_peer_killed", [False, True])
 def test_restarted_node_catches_up_from_the_files_of_later_witnesses(start_cluster, under_load,
                                                                      is_peer_killed):
-    cluster = start_cluster(node_count=6, settings=SMALL_MEMORY_LOG)
+    # An earlier suspension would change the first witnesses. A starved host also exceeds the
+    # default budget, which leaves one small piece for each round trip.
+    cluster = start_cluster(node_count=6, settings=SMALL_MEMORY_LOG | STABLE_VIEW_SETTINGS
+                            | {"replication.copy_latency_budget": "1s"})
     with under_load(cluster, allow_errors=is_peer_killed) as trial:
         trial.kill_nodes(ABSENT_NODE)
         wait_for_spilled_log(cluster, 2 << 20)
@@ -58,7 +61,8 @@ def test_node_is_copied_after_the_witness_log_has_reached_its_limit(start_cluste
             wait_until(lambda: cluster.sum_metric("witness_log_overflows_total") > 200,
                        "the overflow of the witness log")
             wait_for_takeover_status(cluster, False)
-            assert "CANNOT take over" in cluster.run_command("status").stdout
+            wait_until(lambda: "CANNOT take over" in cluster.run_command("status").stdout,
+                       "the warning of status")
         assert cluster.sum_metric("replication_copies_total") > 0
         trial.kill_nodes(PEER)
         trial.wait_for_failover([PEER])

@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from gateway.comparison import Comparison
+from gateway.routine_comparison import RoutineComparison
 from harness.sql_servers import open_gateway, open_postgres
 
 
@@ -17,8 +18,8 @@ def shared_gateway(shared_cluster):
 
 @pytest.fixture
 def gateway(shared_gateway):
-    for line in shared_gateway.run_psql(r"\dt").splitlines():
-        shared_gateway.run_psql(f"DROP TABLE IF EXISTS {line.split('|')[1]}")
+    if names := [line.split("|")[1] for line in shared_gateway.run_psql(r"\dt").splitlines()]:
+        shared_gateway.run_psql("DROP TABLE IF EXISTS " + ", ".join(f'"{name}"' for name in names))
     return shared_gateway
 
 
@@ -52,3 +53,11 @@ def compare(connect, postgres):
     with psycopg.connect(postgres.get_connection_string(), autocommit=True) as reference:
         reference.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
         yield Comparison(reference, connect())
+
+
+@pytest.fixture
+def routines(compare):
+    """Return a RoutineComparison, whose functions are dropped afterwards."""
+    comparison = RoutineComparison(*compare.connections)
+    yield comparison
+    comparison.drop_objects()

@@ -1,5 +1,6 @@
 """Faults before and during `cluster declare-stopped`."""
 
+import collections
 import concurrent.futures
 import itertools
 import os
@@ -102,21 +103,30 @@ def test_absent_node_returns_after_a_declaration_has_sealed_its_group(start_clus
         assert server.run_psql("SELECT count(*) FROM item") == "100"
 
 
-def insert_rows(server, row_ids, rows_per_write, epochs, stop_event):
+Commit = collections.namedtuple("Commit", "transaction_id epoch")
+
+
+def insert_rows(server, row_ids, rows_per_write, commits, stop_event):
     with open_connection(server) as connection:
         while not stop_event.is_set():
             row_id = next(row_ids)
-            connection.execute("INSERT INTO item VALUES " + ", ".join(["(%s)"] * rows_per_write),
-                               [row_id, -row_id][:rows_per_write])
-            epochs[row_id] = connection.execute("SELECT tessdb_last_commit_epoch()").fetchone()[0]
+            keys = ", ".join(f"({key})" for key in [row_id, -row_id][:rows_per_write])
+            cursor = connection.execute(f"BEGIN; SELECT tessdb_transaction_id(); "
+                                        f"INSERT INTO item VALUES {keys}; COMMIT; "
+                                        f"SELECT tessdb_last_commit_epoch()")
+            values = []
+            while cursor.nextset():
+                values += cursor.fetchone() if cursor.description else []
+            commits[row_id] = Commit(*values)
 
 
 def insert_during_split(cluster, server, rows_per_write):
-    """Return the epoch of each row. The gateway pauses, so that it resends in a later epoch."""
+    """Return the Commit of each row. The gateway pauses, so that it resends in a later epoch."""
     enter_router_namespace(cluster)
-    row_ids, epochs, stop_event = itertools.count(1), {}, threading.Event()
+    row_ids, commits, stop_event = itertools.count(1), {}, threading.Event()
     with concurrent.futures.ThreadPoolExecutor(16) as executor:
-        futures = [executor.submit(insert_rows, server, row_ids, rows_per_write, epochs, stop_event)
+        futures = [executor.submit(insert_rows, server, row_ids, rows_per_write, commits,
+                                   stop_event)
                    for _ in range(16)]
         try:
             time.sleep(0.5)
@@ -129,33 +139,53 @@ def insert_during_split(cluster, server, rows_per_write):
             stop_event.set()
     for future in futures:
         future.result()
-    return epochs
+    return commits
 
 
-def fail_over_after_split(cluster, rows_per_write):
-    """Return the epochs of the rows that are present afterwards, and those of the missing rows."""
+@pytest.mark.parametrize("rows_per_write", [1, 2])
+def test_epoch_statuses_and_outcomes_agree_with_the_rows(start_cluster, rows_per_write):
+    # On a busy host, no commit may fall into the two or three epochs around the split.
+    assert any(check_epoch_statuses(start_cluster(node_count=4, partitionable=True), rows_per_write)
+               for _ in range(5))
+
+
+def check_epoch_statuses(cluster, rows_per_write):
+    """Check a declaration after a split. Return True if it made the epoch of a commit unknown."""
     cluster.wait_until_healthy()
     with open_gateway(cluster, thread_count=1) as server:
         server.run_psql("CREATE TABLE item (id int PRIMARY KEY)")
         with concurrent.futures.ThreadPoolExecutor(1) as executor:  # It changes its namespace.
-            epochs = executor.submit(insert_during_split, cluster, server, rows_per_write).result()
+            commits = executor.submit(insert_during_split, cluster, server, rows_per_write).result()
         fail_over_to_second_rack(cluster)
         present_ids = {abs(int(row)) for row in server.run_psql("SELECT * FROM item").split()}
-    return ({epochs[row_id] for row_id in present_ids},
-            {epochs[row_id] for row_id in epochs.keys() - present_ids})
+        statuses = {epoch: cluster.run_command("epoch", epoch).stdout.strip()
+                    for epoch in {commit.epoch for commit in commits.values()}}
+        unknown_ids = [row_id for row_id, commit in commits.items()
+                       if statuses[commit.epoch] == "unknown"]
+        outcomes = query_outcomes(cluster, server, [commits[row_id] for row_id in unknown_ids])
+        assert present_ids == (
+            {row_id for row_id, commit in commits.items() if statuses[commit.epoch] == "durable"}
+            | {row_id for row_id, outcome in zip(unknown_ids, outcomes) if outcome == "committed"})
+        if not {"durable", "unknown"} <= set(statuses.values()):
+            return False
+
+        epoch = commits[unknown_ids[0]].epoch
+        assert server.run_psql(f"SELECT tessdb_epoch_status('{epoch}')") == "unknown"
+        wait = cluster.run_command("epoch", epoch, "--wait", check=False)
+        assert wait.returncode != 0 and "transaction ID" in wait.stderr
+    return True
 
 
-def count_epochs(cluster, epochs, status):
-    return sum(cluster.run_command("epoch", epoch).stdout == f"{status}\n" for epoch in epochs)
+def query_outcomes(cluster, server, commits):
+    """Each query waits for a durable epoch, so many run concurrently."""
+    def query_outcome(commit):
+        enter_router_namespace(cluster)
+        with open_connection(server) as connection:
+            return connection.execute("SELECT tessdb_outcome(%s)",
+                                      [commit.transaction_id]).fetchone()[0]
 
-
-def count_present_lost_epochs(start_cluster, rows_per_write):
-    cluster = start_cluster(node_count=4, partitionable=True)
-    return count_epochs(cluster, fail_over_after_split(cluster, rows_per_write)[0], "lost")
-
-
-def test_rows_of_lost_epochs_are_absent(start_cluster):
-    assert count_present_lost_epochs(start_cluster, rows_per_write=1) == 0
+    with concurrent.futures.ThreadPoolExecutor(64) as executor:
+        return list(executor.map(query_outcome, commits))
 
 
 @pytest.mark.skipif(not can_mount_images(), reason="loop devices require root")

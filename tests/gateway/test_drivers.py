@@ -1,6 +1,8 @@
 """Drivers with their default settings log in over TLS, in a time zone other than UTC."""
 
+import contextlib
 import os
+import random
 import shutil
 import sys
 import uuid
@@ -92,7 +94,8 @@ def test_pgbouncer(pool_environment):
 
 def open_pooled_connection(variables):
     return psycopg.connect(host="127.0.0.1", port=variables["PGPORT"], user="admin",
-                           password=variables["PGPASSWORD"], dbname="tessdb", autocommit=True)
+                           password=variables["PGPASSWORD"], dbname="tessdb", autocommit=True,
+                           prepare_threshold=None)
 
 
 def write_durably(connection):
@@ -105,16 +108,43 @@ def write_durably(connection):
     return cursor.fetchone()[0]
 
 
-@pytest.mark.parametrize("pool_mode", ["session", pytest.param(
-    "transaction", marks=pytest.mark.xfail(reason="DRV72: the clients of a pool share sessions",
-                                           raises=AssertionError))])
-def test_pooled_client_gets_the_epoch_of_its_own_write(pool_environment):
+def query_epoch(connection):
+    try:
+        return connection.execute(EPOCH_QUERY).fetchone()[0]
+    except psycopg.errors.ObjectNotInPrerequisiteState:
+        return "error"
+
+
+@pytest.mark.parametrize("pool_mode", ["session", "transaction"])
+@pytest.mark.parametrize("seed", range(3))
+def test_pooled_client_gets_the_epoch_of_its_own_write(pool_environment, pool_mode, seed):
+    """An open transaction keeps a session, so the other clients move between sessions."""
+    generator = random.Random(seed)
+    with contextlib.ExitStack() as stack:
+        epochs = {stack.enter_context(open_pooled_connection(pool_environment)): None
+                  for _ in range(4)}
+        for _ in range(30):
+            connection, *others = generator.sample(list(epochs), len(epochs))
+            with contextlib.ExitStack() as transactions:
+                for other in others[:generator.randrange(3)]:
+                    transactions.enter_context(other.transaction())
+                if generator.random() < 0.3:
+                    epochs[connection] = write_durably(connection)
+                else:
+                    allowed = [epochs[connection], *["error"] * (pool_mode == "transaction")]
+                    assert query_epoch(connection) in allowed
+
+
+@pytest.mark.parametrize("pool_mode", ["transaction"])
+def test_wait_for_durability_follows_a_pooled_client(pool_environment):
+    query = "SHOW tessdb.wait_for_durability"
     with (open_pooled_connection(pool_environment) as connection,
           open_pooled_connection(pool_environment) as other_connection):
-        write_durably(other_connection)
-        with other_connection.transaction():
-            epoch = write_durably(connection)
-        assert connection.execute(EPOCH_QUERY).fetchone() == (epoch,)
+        connection.execute("SET tessdb.wait_for_durability = on")
+        for _ in range(3):
+            with other_connection.transaction():
+                assert connection.execute(query).fetchone() == ("on",)
+            assert connection.execute(query).fetchone() == ("on",)
 
 
 @pytest.mark.parametrize("pool_mode", ["session"])

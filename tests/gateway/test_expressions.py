@@ -38,11 +38,15 @@ def test_function_keeps_its_type_under_a_conversion(compare):
     "timestamptz DEFAULT '2030-01-01 00:00'::text::timestamptz", "date DEFAULT 'today'::text::date",
     "timestamptz DEFAULT '2030-03-01 00:00+00'::timestamptz + interval '1 month'",
     "text DEFAULT '2030-03-01 00:00+00'::timestamptz::text",
-    "numeric DEFAULT extract(epoch FROM '2030-03-01'::timestamp::timestamptz)",
-    "timestamptz CHECK (value <= 'now'::text::timestamptz)"])
-def test_definition_is_refused_instead_of_frozen(connect, definition):
+    "numeric DEFAULT extract(epoch FROM '2030-03-01'::timestamp::timestamptz)"])
+def test_default_is_not_frozen(compare, definition):
+    compare(f"CREATE TABLE t (value {definition})", "SET TIME ZONE 'Pacific/Auckland'",
+            "INSERT INTO t DEFAULT VALUES RETURNING value")
+
+
+def test_check_of_the_current_time_is_refused(connect):
     with pytest.raises(psycopg.errors.FeatureNotSupported):
-        connect().execute(f"CREATE TABLE t (value {definition})")
+        connect().execute("CREATE TABLE t (a timestamptz CHECK (a <= 'now'::text::timestamptz))")
 
 
 def test_default_of_an_added_column_uses_the_zone_of_each_later_writer(compare):

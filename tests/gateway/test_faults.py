@@ -130,6 +130,7 @@ def test_process_fault(start_cluster, scenario, replica_count):
     (network_scenarios.split_between_groups, 2),
     (network_scenarios.disconnect_peers, 2),
 ])
+@pytest.mark.timing
 def test_partition(start_cluster, scenario, replica_count):
     cluster = start_cluster(partitionable=True, node_count=2 * replica_count,
                             replica_count=replica_count, settings=SETTINGS)

@@ -16,21 +16,12 @@ CLIENT_COUNT = 128
 
 @pytest.fixture
 def cluster(start_cluster):
-    """Return a cluster on two cores. The test's later processes use the other cores, if any.
-
-    All of them inherit a priority above the tests that share the cores.
-    """
-    cores, priority = sorted(os.sched_getaffinity(0)), os.getpriority(os.PRIO_PROCESS, 0)
-    try:
-        with contextlib.suppress(PermissionError):
-            os.setpriority(os.PRIO_PROCESS, 0, priority - 5)
-        os.sched_setaffinity(0, cores[-2:])
-        cluster = start_cluster()
-        os.sched_setaffinity(0, cores[:-2] or cores)
-        yield cluster
-    finally:
-        os.setpriority(os.PRIO_PROCESS, 0, priority)
-        os.sched_setaffinity(0, cores)
+    """Return a cluster on two cores. The test's later processes use the other cores, if any."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[-2:])
+    cluster = start_cluster()
+    os.sched_setaffinity(0, cores[:-2] or cores)
+    return cluster
 
 
 def start_sysbench(server, log_path):
@@ -41,6 +32,7 @@ def start_sysbench(server, log_path):
          f"--threads={CLIENT_COUNT // GATEWAY_COUNT}", f"--rand-seed={server.port}"], log_path)
 
 
+@pytest.mark.timing
 def test_validation_of_hot_rows_through_several_gateways(cluster):
     log_path = cluster.directory / "sysbench.log"
     with contextlib.ExitStack() as cleanup:

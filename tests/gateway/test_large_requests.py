@@ -54,6 +54,8 @@ def write_until_stopped(server, is_stopped, first_key):
 def repeat_query(server, query, expected):
     """`expected` is a row count, or a pattern for the message of a limit error."""
     with open_connection(server) as connection:
+        # The large requests of all clients take turns, however slow the host is.
+        connection.execute("SET statement_timeout = '120s'")
         for _ in range(2):
             connection.execute("BEGIN")
             if isinstance(expected, int):

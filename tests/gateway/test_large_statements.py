@@ -41,6 +41,7 @@ def repeat_statement(server, statement):
 
 @pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")
 @pytest.mark.parametrize("name", STATEMENTS)
+@pytest.mark.timing
 def test_repeated_statement_beside_charging(start_small_cluster, name):
     cluster = start_small_cluster(SHARE_BYTES)
     load_workload(cluster, 5000, "charging")
@@ -81,6 +82,7 @@ def repeat_range_update(server, first_code):
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")
+@pytest.mark.timing
 def test_concurrent_updates_of_disjoint_ranges_beside_charging(start_small_cluster):
     cluster = start_small_cluster(SHARE_BYTES)
     cluster.wait_until_healthy()

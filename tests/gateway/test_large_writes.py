@@ -36,6 +36,7 @@ def fill_memory(connection):
 @pytest.mark.skipif(IS_SANITIZED, reason="sanitizers need memory of their own")
 @pytest.mark.parametrize("has_small_share", [False, True])
 @pytest.mark.parametrize("row_count, data_size", [(3500, 4000), (30_000, 10)])
+@pytest.mark.timing
 def test_repeated_update_beside_charging(start_cluster, start_small_cluster, has_small_share,
                                          row_count, data_size):
     cluster = (start_small_cluster(MAX_RESIDENT_BYTES, worker_count=2) if has_small_share

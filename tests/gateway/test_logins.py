@@ -95,7 +95,7 @@ def test_shutdown_ends_a_running_statement_with_57p01(shared_cluster):
         connection = psycopg.connect(server.get_connection_string(), autocommit=True)
         query = pool.submit(connection.execute, "SELECT pg_sleep(60)")
         time.sleep(0.2)
-        os.kill(server.process_id, signal.SIGTERM)
+        os.kill(server.process_id, signal.SIGINT)
         assert "the gateway is shutting down" in str(query.exception())
 
 

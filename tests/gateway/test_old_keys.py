@@ -1,11 +1,11 @@
-"""Rows with a char(n) key that release 0.1.0 stored with trailing spaces remain usable."""
+"""The servers remove the trailing spaces that release 0.1.0 stored in char(n) columns."""
 
+import contextlib
 import ctypes
 import random
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from itertools import repeat
 
 import psycopg
@@ -14,6 +14,7 @@ import pytest
 from differential_seeds import list_seeds, report_seed
 from gateway.comparison import execute_statement
 from gateway.sessions import open_connection
+from harness.programs import kill_program, start_program
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
@@ -42,20 +43,25 @@ def replace_schema(backup, schema_backup):
     return result
 
 
-def restore_padded_rows(cluster, server, directory, statements, options=""):
-    """Create the table item with `options`, and keep the trailing spaces of its char values.
+def write_padded_backup(cluster, server, directory, statements, options=""):
+    """Return a backup of the table item with `options`, whose char values have trailing spaces.
 
-    Only a restore stores such values now, so this restores varchar rows with a char schema.
+    No write stores such values now, so this combines varchar rows with a char schema.
     """
     creation, *others = statements
     for name, sql in [("varchar", creation.replace("char(", "varchar(")),
                       ("char", f"{creation} {options}")]:
-        server.run_psql(sql, *others)
+        server.run_psql(sql, *(other for other in others
+                               if name == "varchar" or not other.startswith("INSERT")))
         cluster.run_command("backup", directory / name)
         server.run_psql("DROP TABLE item")
     (directory / "combined").write_bytes(
         replace_schema((directory / "varchar").read_bytes(), (directory / "char").read_bytes()))
-    cluster.run_command("restore", directory / "combined")
+    return directory / "combined"
+
+
+def restore_padded_rows(cluster, *arguments):
+    cluster.run_command("restore", write_padded_backup(cluster, *arguments))
 
 
 @pytest.fixture
@@ -202,8 +208,9 @@ def test_padded_key_is_found_by_the_first_statement_after_an_outage(start_cluste
             "PRIMARY KEY (id, part))",
             "INSERT INTO item VALUES ('ab ', 'p ', 'u ', 1), ('cd', 'p', 'v', 2)"],
             "WITH (partition_key = 'id')")
-    # Each thread has its own scan, and gets one of the connections.
-    with open_gateway(cluster, len(expected_by_statement)) as server, ExitStack() as stack:
+    # Each thread gets one of the connections.
+    with (open_gateway(cluster, len(expected_by_statement)) as server,
+          contextlib.ExitStack() as stack):
         connections = [stack.enter_context(open_connection(server)) for _ in expected_by_statement]
         for connection in connections:
             connection.execute("CREATE TABLE IF NOT EXISTS other (id int PRIMARY KEY)")
@@ -221,17 +228,128 @@ def test_padded_key_is_found_by_the_first_statement_after_an_outage(start_cluste
             assert connection.execute(sql).fetchall() == expected, sql
 
 
-def test_insert_of_a_wide_char_key_during_and_after_an_offline_period(cluster, tmp_path):
-    insertion = "INSERT INTO item VALUES ('a', 'b', 'c')"
+def test_new_gateway_inserts_into_an_old_char_table_while_a_group_is_offline(cluster, tmp_path):
+    def insert_rows(connection):
+        return [execute_statement(connection, f"INSERT INTO item VALUES ('{key}', 'y', 'z')")
+                ["sqlstate"] for key in range(40)]
+
     with open_gateway(cluster) as server:
         restore_padded_rows(cluster, server, tmp_path, [
             "CREATE TABLE item (a char(40), b char(40), c char(40), PRIMARY KEY (a, b, c))",
-            "INSERT INTO item VALUES ('x ', 'y', 'z')"])
+            "INSERT INTO item VALUES ('0 ', 'y', 'z  ')"])
     take_group_offline(cluster)
     with open_gateway(cluster, 1) as server, open_connection(server) as connection:
-        assert execute_statement(connection, insertion)["sqlstate"] == b"57P03"
+        assert set(insert_rows(connection)[1:]) == {None, b"57P03"}
         cluster.start_nodes(*cluster.groups[1])
         cluster.wait_until_healthy()
-        wait_until(lambda: execute_statement(connection, insertion)["sqlstate"] != b"57P03",
-                   "the return of the group")
-        assert connection.execute("SELECT count(*) FROM item").fetchone() == (2,)
+        wait_until(lambda: b"57P03" not in insert_rows(connection), "the return of the group")
+        assert connection.execute("SELECT count(*) FROM item").fetchone() == (40,)
+
+
+def test_unique_key_is_refused_for_two_paddings_of_one_value(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    with open_gateway(cluster) as server, open_connection(server) as connection:
+        restore_padded_rows(cluster, server, tmp_path, [
+            "CREATE TABLE item (id int PRIMARY KEY, code char(4))",
+            "INSERT INTO item VALUES (1, 'a '), (2, 'a  ')"])
+        result = execute_statement(connection, "ALTER TABLE item ADD UNIQUE (code)")
+    assert result["sqlstate"] == b"23505"
+
+
+@pytest.mark.parametrize("constraint, options", [
+    ("PRIMARY KEY (part, code)", ""), ("PRIMARY KEY (part, code)", "WITH (reference)"),
+    ("PRIMARY KEY (id), UNIQUE (part, code)", "")])
+def test_column_with_colliding_keys_becomes_varchar(shared_cluster, gateway, compare, tmp_path,
+                                                    constraint, options):
+    restore_padded_rows(shared_cluster, gateway, tmp_path, [
+        f"CREATE TABLE item (id int, part char(4), code char(4), {constraint})",
+        "INSERT INTO item VALUES (1, 'p', 'a'), (2, 'p', 'a '), (3, 'p  ', 'b ')"], options)
+    with open_connection(gateway) as connection:
+        assert connection.execute("SELECT * FROM item ORDER BY id").fetchall() == [
+            (1, "p   ", "a"), (2, "p   ", "a "), (3, "p   ", "b")]
+        assert connection.execute(
+            "SELECT id FROM item WHERE part = 'p' AND code = 'a '").fetchall() == [(2,)]
+
+
+MIGRATED_ROW_COUNT = 6000
+
+
+def start_slow_migration(start_cluster, directory):
+    """Return a cluster that is migrating the table item, which takes seconds."""
+    cluster = start_cluster(settings={"transaction.scan_bytes_per_second": 50_000})
+    rows = [f"('k{key:<{5 + key % 3}}', 'c{key} ', 'n ')" for key in range(MIGRATED_ROW_COUNT)]
+    with open_gateway(cluster) as server:
+        backup = write_padded_backup(cluster, server, directory, [
+            "CREATE TABLE item (id char(8) PRIMARY KEY, code char(8) UNIQUE, kind char(4))",
+            "CREATE INDEX ON item (kind)",
+            *("INSERT INTO item VALUES " + ", ".join(rows[start:start + 2000])
+              for start in range(0, len(rows), 2000))])
+    restore = start_program(cluster.make_command("restore", backup), directory / "restore.log")
+    wait_until(lambda: "finish restore" in read_node_logs(cluster), "the end of the restore")
+    cluster.wait_for_durable_epochs(3)
+    kill_program(restore)
+    assert "finish the char migration" not in read_node_logs(cluster)
+    return cluster
+
+
+def read_node_logs(cluster):
+    return "".join(cluster.get_log_path(node_id).read_text() for node_id in cluster.node_ids)
+
+
+def insert_duplicates(server):
+    """Return the row count of the first attempt that the migration does not delay too long."""
+    def try_insertion():
+        with contextlib.suppress(psycopg.OperationalError), open_connection(server) as connection:
+            return [connection.execute("INSERT INTO item VALUES ('k5999', 'x'), ('x', 'c17') "
+                                       "ON CONFLICT DO NOTHING").rowcount]
+
+    return wait_until(try_insertion, "the end of the migration", 120)[0]
+
+
+def check_migrated_rows(server):
+    with open_connection(server) as connection:
+        assert sorted(connection.execute("SELECT id, code FROM item WHERE kind = 'n'")) == sorted(
+            (f"k{key:<7}", f"c{key:<7}") for key in range(MIGRATED_ROW_COUNT))
+        assert connection.execute(
+            "SELECT count(*) FROM item WHERE id = ANY (%s::bpchar[])",
+            [[f"k{key}" for key in range(MIGRATED_ROW_COUNT)]]).fetchone() == (MIGRATED_ROW_COUNT,)
+
+
+def test_migration_resumes_after_a_failover_and_a_crash(start_cluster, tmp_path):
+    cluster = start_slow_migration(start_cluster, tmp_path)
+    with (open_gateway(cluster) as first, open_gateway(cluster) as second,
+          ThreadPoolExecutor(2) as executor):
+        row_counts = executor.map(insert_duplicates, [first, second])
+        time.sleep(1)
+        cluster.kill_nodes(1)
+        time.sleep(2)
+        cluster.kill_nodes(*(set(cluster.process_ids) - {1}))
+        cluster.start_nodes(*cluster.process_ids)
+        assert list(row_counts) == [0, 0]
+        check_migrated_rows(first)
+
+
+def test_migration_works_above_the_memory_limit(start_cluster, tmp_path):
+    cluster = start_slow_migration(start_cluster, tmp_path)
+    cluster.kill_nodes(*cluster.process_ids)
+    cluster.options.settings["transaction.memory_limit_bytes"] = "256KiB"
+    cluster.write_config()
+    cluster.start_nodes(*cluster.process_ids)
+    cluster.wait_until_live()
+    with open_gateway(cluster) as server:
+        assert insert_duplicates(server) == 0
+        check_migrated_rows(server)
+
+
+def test_migration_waits_for_an_offline_group(start_cluster, tmp_path):
+    cluster = start_slow_migration(start_cluster, tmp_path)
+    with open_gateway(cluster) as server, open_connection(server) as connection:
+        connection.execute("CREATE TABLE other (id char(4) PRIMARY KEY)")
+        take_group_offline(cluster)
+        assert {execute_statement(connection, f"INSERT INTO item VALUES ('k{key}')")["sqlstate"]
+                for key in range(10)} == {b"57P03"}
+        assert None in {execute_statement(connection, f"INSERT INTO other VALUES ('{key}')")
+                        ["sqlstate"] for key in range(20)}
+        cluster.start_nodes(*cluster.groups[1])
+        assert insert_duplicates(server) == 0
+        check_migrated_rows(server)

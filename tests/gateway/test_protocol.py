@@ -141,27 +141,26 @@ def test_passwords_and_roles(connection, connect, shared_cluster):
 
 def test_unsupported_constructs_are_named(connection):
     constructs = {
-        "SELECT count(*) FILTER (WHERE true) FROM account": "FILTER",
+        "SELECT count(*) OVER () FROM account": "window function",
         "SELECT * FROM account FULL JOIN account b USING (id)": "FULL JOIN",
         "SELECT * FROM account JOIN account b USING (balance)": "JOIN without a key",
-        "SELECT DISTINCT ON (id) id FROM account": "DISTINCT ON",
         "SELECT id FROM account GROUP BY ROLLUP (id)": "ROLLUP",
         "WITH RECURSIVE a AS (SELECT 1) SELECT 1": "RECURSIVE",
         "WITH a AS (DELETE FROM account WHERE id = 1) SELECT 1 FROM account WHERE id = 1": "WITH",
         "SELECT 1 < ANY ('{1}')": "< ANY",
         "EXPLAIN ANALYZE SELECT 1": "analyze",
         "SELECT '2024-01-01 12:00 CET'::timestamptz": "abbreviation",
-        "SELECT (SELECT 1)": "subquery",
-        "SELECT 1 UNION SELECT 2": "UNION",
-        "SELECT 1 FROM account WHERE id = 1 FOR UPDATE SKIP LOCKED": "SKIP LOCKED",
-        "SELECT 1 FROM account WHERE phone LIKE 'a%'": "LIKE",
-        "SELECT avg(id) FROM account": "avg",
+        "SELECT 1 < ALL (SELECT 1)": "subquery",
+        "SELECT 1 EXCEPT SELECT 2": "EXCEPT",
+        "SELECT 1 FROM account a JOIN account b USING (id) FOR UPDATE SKIP LOCKED": "SKIP LOCKED",
+        "SELECT 1 FROM account WHERE phone LIKE 'a%' ESCAPE '!'": "ESCAPE",
+        "SELECT stddev(id) FROM account": "stddev",
         "SELECT * FROM pg_class": "pg_class",
         "UPDATE account SET id = 3 WHERE id = 1": "primary key",
         "CREATE INDEX ON account (lower(phone))": "expression",
         "COMMIT AND CHAIN": "CHAIN",
         "SELECT * FROM account; TRUNCATE account": "TRUNCATE after",
-        "CREATE TABLE t (id int REFERENCES account)": "FOREIGN KEY",
+        "CREATE TABLE t (id int REFERENCES account MATCH FULL)": "FOREIGN KEY",
         "CREATE TABLE t (id int UNIQUE DEFERRABLE)": "DEFERRABLE",
         "CREATE TEMP TABLE t (id int)": "TEMPORARY",
         "COPY account TO STDOUT (FORMAT binary)": "binary",
@@ -173,9 +172,9 @@ def test_unsupported_constructs_are_named(connection):
 
 
 def test_oversized_statements_change_nothing(connection):
-    with pytest.raises(errors.ProgramLimitExceeded, match="tessdb import"):
+    with pytest.raises(errors.UniqueViolation):
         with connection.cursor().copy("COPY account (id) FROM STDIN") as copy:
-            copy.write("".join(f"{index}\n" for index in range(3, 40_000)))
+            copy.write("".join(f"{index}\n" for index in [*range(3, 40_000), 1]))
     for expression in ("1" + "+1" * 100_000, "abs(" * 60 + "1" + ")" * 60):
         with pytest.raises(errors.StatementTooComplex):
             connection.execute(f"SELECT {expression}")

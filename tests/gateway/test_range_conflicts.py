@@ -47,10 +47,19 @@ def run_beside_inserts(updater, inserter, sql):
     return update.result()
 
 
+@pytest.mark.timing
 def test_update_with_a_function_beside_inserts(connections):
     assert run_beside_inserts(*connections, FUNCTION_UPDATE)["sqlstate"] is None
 
 
+@pytest.mark.timing
+def test_update_with_a_function_beside_inserts_of_another_gateway(cluster, connections):
+    updater, _ = connections
+    with open_gateway(cluster) as server, open_connection(server) as inserter:
+        assert run_beside_inserts(updater, inserter, FUNCTION_UPDATE)["sqlstate"] is None
+
+
+@pytest.mark.timing
 def test_update_with_a_join_beside_inserts(connections):
     updater, _ = connections
     updater.execute("CREATE TABLE label (id int PRIMARY KEY, name text)")
@@ -63,6 +72,7 @@ def test_update_with_a_join_beside_inserts(connections):
     assert result["tag"] == b"UPDATE %d" % count and last_key == 34_999 + 2 * count
 
 
+@pytest.mark.timing
 def test_counted_deletion_beside_inserts_of_another_gateway(cluster, connections):
     deleter, _ = connections
     with open_gateway(cluster) as server, open_connection(server) as inserter:

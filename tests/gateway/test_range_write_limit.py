@@ -1,4 +1,4 @@
-"""Range writes at the limit on the rows that they change in one worker."""
+"""Range writes of more rows than one request may change in a worker."""
 
 import time
 
@@ -11,7 +11,7 @@ from harness.sql_servers import open_gateway
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitized worker exceeds the default timeouts")
-def test_limit_does_not_depend_on_the_live_replicas(start_cluster):
+def test_size_does_not_depend_on_the_live_replicas(start_cluster):
     cluster = start_cluster(node_count=2)
     cluster.wait_until_healthy()
     with (open_gateway(cluster) as server,
@@ -21,13 +21,12 @@ def test_limit_does_not_depend_on_the_live_replicas(start_cluster):
         cluster.run_command("import", "item", "-",
                             input="id,amount\n" + "".join(f"{key},0\n" for key in range(300_000)))
         for has_peer in (True, False):
-            with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="one worker"):
-                connection.execute("UPDATE item SET amount = amount + 1")
+            assert connection.execute("UPDATE item SET amount = amount + 1").rowcount == 300_000
             assert connection.execute(
                 "UPDATE item SET amount = amount + 1 WHERE id % 4 <> 0").rowcount == 225_000
             if has_peer:
                 cluster.kill_nodes(2)
-        assert connection.execute("SELECT sum(amount) FROM item").fetchone() == (450_000,)
+        assert connection.execute("SELECT sum(amount) FROM item").fetchone() == (1_050_000,)
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitized worker exceeds the default timeouts")

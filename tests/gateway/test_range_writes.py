@@ -113,18 +113,19 @@ def test_waiting_range_write_deadlocks_no_row_locks(items, connect):
 @pytest.mark.parametrize("settings", [{}, {"replication.catch_up_log_bytes": "32MiB"}],
                          ids=["default", "small_share"])
 def test_changed_unique_keys_have_the_documented_limit(start_cluster, settings):
-    """The keys take 26 MiB, and their limit is 96 MiB or 24 MiB."""
+    """The update writes 39 MiB in each worker, and its limit is 96 MiB or 24 MiB."""
     with (open_gateway(start_cluster(node_count=2, settings=settings)) as server,
           open_connection(server) as connection):
         server.run_psql("CREATE TABLE contact (id int PRIMARY KEY, code text UNIQUE)",
                         "COPY contact FROM STDIN",
                         input="".join(f"{key}\t{key:0820}\n" for key in range(ROW_COUNT)))
-        deleted_count = 0
+        update = "UPDATE contact SET code = 'x' || code"
         if settings:
             with pytest.raises(errors.ProgramLimitExceeded, match="unique keys"):
-                connection.execute("DELETE FROM contact")
-            deleted_count = connection.execute("DELETE FROM contact WHERE id < 10000").rowcount
-        assert deleted_count + connection.execute("DELETE FROM contact").rowcount == ROW_COUNT
+                connection.execute(update)
+        else:
+            assert connection.execute(update).rowcount == ROW_COUNT
+        assert connection.execute("DELETE FROM contact").rowcount == ROW_COUNT
 
 
 def test_statement_on_another_table_follows_a_range_write_of_all_partitions(gateway, connection):

@@ -42,7 +42,8 @@ def repeat_item(pattern, count):
 @pytest.mark.parametrize("sql", [
     f"WITH q AS (SELECT lower($1) AS d) SELECT {repeat_item('d', 200)} FROM q",
     "SELECT $1, " + repeat_item("''::char(200000)", 1000),
-    f"WITH {repeat_item('q{} AS (SELECT $1)', 300)} SELECT 1",
+    f"WITH {repeat_item('q{} AS (SELECT $1)', 300)} "
+    f"SELECT {repeat_item('EXISTS (SELECT FROM q{})', 300)}",
     f"WITH {repeat_item('q{} AS (SELECT *, *, *, * FROM wide)', 4000)} SELECT $1",
     "SELECT " + repeat_item("max($1 || '{}') = ''", 700),
 ], ids=["columns", "padding", "with_queries", "plan", "aggregates"])

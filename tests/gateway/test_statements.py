@@ -255,14 +255,17 @@ def test_indexes_and_keys_are_added_and_dropped(compare):
 def test_explain_shows_the_keys(connection):
     connection.execute("CREATE INDEX poor ON account (balance) WHERE phone IS NOT NULL")
     plans = {
-        "SELECT 1 FROM account WHERE balance < 5": ["Read account by scan, with a filter"],
+        "SELECT 1 FROM account WHERE balance < 5": [
+            "Read account by scan, with a filter", "Requests: one for each page of a snapshot"],
         "DELETE FROM account WHERE balance < 5 AND phone IS NOT NULL": [
             "Read account by index poor (range of balance), with a filter",
-            "Delete from account by primary key (id)"],
+            "Delete from account by primary key (id)",
+            "Requests: one for each access to a table and one to commit, because it reads account "
+            "from all partitions"],
         "SELECT 1 FROM account a JOIN account b ON a.id = b.balance WHERE b.phone = '+1'": [
             "Read account by unique key account_phone_key (phone)",
             "Join: Read account by primary key (id)",
-            "In autocommit mode, all of this is one request"]}
+            "Requests: 1 in autocommit mode, a program of 2 operations"]}
     for sql, expected in plans.items():
         assert [line for (line,) in connection.execute(f"EXPLAIN {sql}")] == expected
 
@@ -304,3 +307,17 @@ def test_join_order(compare):
         "t a LEFT JOIN t b ON b.id = a.n JOIN t c ON c.id = b.n",
         "t a LEFT JOIN t b ON b.id = a.n LEFT JOIN t c ON c.id = b.n WHERE c.id IS NULL")),
         "WITH w AS (SELECT 2 AS n) UPDATE t SET n = 0 FROM w WHERE t.n = w.n RETURNING id")
+
+
+def test_repeated_text_follows_the_schema_the_zone_and_the_clock(connect, connection):
+    other = connect()
+    for session in (connection, other) * 3:
+        assert len(session.execute("SELECT * FROM account", prepare=False).fetchone()) == 3
+    connection.execute("ALTER TABLE account ADD note text")
+    assert len(other.execute("SELECT * FROM account", prepare=False).fetchone()) == 4
+    read_epoch = "SELECT extract(epoch FROM timestamptz '1970-01-01')"
+    for hours in (0, 0, 0, 2, 2, 0):
+        other.execute(f"SET TIME ZONE {hours}")
+        assert other.execute(read_epoch, prepare=False).fetchone() == (hours * -3600,)
+    for _ in range(4):
+        assert other.execute("SELECT timestamptz 'now' = now()", prepare=False).fetchone()[0]

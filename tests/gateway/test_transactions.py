@@ -142,7 +142,7 @@ def test_statement_with_several_writes_is_one_request(connection, connect):
                 "balance > 0 RETURNING balance) UPDATE account a SET balance = a.balance + 1 "
                 "FROM debit WHERE id = %s RETURNING a.balance + debit.balance")
     plan = connection.execute(f"EXPLAIN {transfer}", [1, 2]).fetchall()
-    assert "one request" in plan[-1][0]
+    assert "Requests: 1 " in plan[-1][0]
     with pytest.raises(errors.FeatureNotSupported, match="WITH"):
         connection.execute(transfer, [1, 1])
 
@@ -238,7 +238,7 @@ def test_large_copy_is_atomic(connect, gateway):
     with pytest.raises(errors.UniqueViolation):
         copy_rows(connection, 34_000, "0,a")
     with pytest.raises(errors.SerializationFailure), connection.transaction():
-        copy_rows(connection, 34_000)
+        copy_rows(connection, 5000, label="line\r\n" * 1500)  # It is staged.
         other.execute("INSERT INTO item (n) VALUES (-1)")
     with connection.transaction():
         connection.execute("TRUNCATE item")

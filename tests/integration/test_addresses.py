@@ -16,6 +16,7 @@ from harness.cluster import Cluster, ClusterOptions
 from harness.network import Network, can_create_namespaces
 from harness.programs import TESSDB, run_program
 from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
 
 
 class NamedNetwork(Network):
@@ -114,6 +115,24 @@ def test_client_follows_nodes_that_exchange_their_addresses(create_cluster, tmp_
         process.send_signal(signal.SIGCONT)
         for _ in range(20):
             assert gateway.run_psql("SELECT id FROM t WHERE id = 1") == "1"
+
+
+def test_node_waits_for_its_own_record(create_cluster, tmp_path):
+    if not can_create_namespaces():
+        pytest.skip("mount namespaces require root")
+    hosts_path = tmp_path / "hosts"
+    network = NamedNetwork(hosts_path)
+    network.assign_addresses([0, 1, 2])
+    cluster = create_cluster(network, node_count=2)
+    initialize_cluster(cluster)
+    cluster.pause_and_kill_nodes(0, 1, 2)  # So no process connects to the outdated address.
+    hosts_path.write_text(hosts_path.read_text().replace("127.0.1.3", "192.0.2.9"))
+    cluster.start_nodes(2)
+    wait_until(lambda: "does not resolve to an address of this host"
+               in cluster.get_log_path(2).read_text(), "the node to wait")
+    network.assign_addresses([0, 1, 2])
+    cluster.start_nodes(0, 1)
+    cluster.wait_until_live()
 
 
 @pytest.fixture

@@ -46,6 +46,27 @@ def test_workload_follows_its_mix(cluster, workload):
     assert verify_database(cluster)["passed"]
 
 
+def test_sharded_load_finishes_with_its_last_shard(cluster):
+    def load(*arguments):
+        return cluster.run_json_command("bench", "load", "--workload", "charging", *arguments)
+
+    with pytest.raises(CommandError, match="no sharded load of charging has begun"):
+        load("--shard", 0)
+    load("--subscribers", 1000, "--shards", 3)
+    with pytest.raises(CommandError, match="--shard is 3; expected less than 3"):
+        load("--shard", 3)
+
+    assert [load("--shard", index)["pending_shard_count"] for index in (2, 2, 0)] == [2, 2, 1]
+    with pytest.raises(CommandError, match="has not finished"):
+        verify_database(cluster)
+    assert load("--shard", 1)["pending_shard_count"] == 0
+    assert verify_database(cluster)["passed"]
+
+    load_workload(cluster, 10, "charging")
+    with pytest.raises(CommandError, match="no sharded load of charging has begun"):
+        load("--shard", 0)
+
+
 @pytest.mark.parametrize("options", [{"node_count": 2}, {"worker_count": 4},
                                      {"node_count": 6, "replica_count": 3}], ids=str)
 def test_telco_on_other_topologies(start_cluster, options):

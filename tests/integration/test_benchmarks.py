@@ -9,6 +9,7 @@ import pytest
 
 from benchmarks.fault_figures import summarize_phases
 from benchmarks.rate_search import RateSearch
+from harness.network import can_create_namespaces
 from harness.programs import PROJECT_DIRECTORY, run_program
 
 
@@ -63,6 +64,20 @@ def test_placement_benchmark_moves_the_minimum(tmp_path):
     assert results["4 to 6 nodes"]["data_ratio"] == 1
     assert results["run"]["ledger_check"] == "passed"
     assert results["steady"]["partition_move_count"] == 0
+
+
+@pytest.mark.skipif(not can_create_namespaces(), reason="network namespaces require root")
+def test_standby_benchmark_runs_each_trial_across_the_delay(tmp_path):
+    """The trials with an observer need a quiet host: it rightly promotes no standby that lags."""
+    last_line, results = run_benchmark(
+        "standby", tmp_path, "--nodes", 2, "--rate", 300, "--round-trip-ms", 40, "--duration", 1,
+        "--pause", 1, "--measure", "protection", "latency", "catch_up", "switchover", "kill",
+        "silence")
+    worst = json.loads(last_line)
+    assert worst == results["worst"] and len(worst) == 6
+    assert worst["protection at 40 ms"]["p50_ms"] > 40
+    assert worst["latency at 40 ms"]["link_bytes_per_tx"] > 0
+    assert worst["silence at 40 ms"]["seconds_to_commit"] > 2  # The primary's lease must expire.
 
 
 @pytest.mark.parametrize("capacity", [0, 30_000, 2_000_000])

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from harness.cluster import ARBITRATOR
+from harness.cluster import ARBITRATOR, STABLE_VIEW_SETTINGS
 from harness.network import Network, can_create_namespaces
 from harness.programs import kill_program, run_program, start_program
 from harness.waiting import wait_until
@@ -134,25 +134,29 @@ def test_declaration_asks_again_if_an_outdated_node_reports_its_disk_later(start
     cluster.kill_nodes(1, 3)
     import_rows(cluster, 100)
     cluster.wait_for_durable_epochs()
+    # The leader and the arbitrator would be a quorum.
+    leader = cluster.get_status()["leader"]
+    other_live, other_absent = (4, 3) if leader == 2 else (2, 1)
     cluster.run_command("cluster", "stop")
     for node_id in (ARBITRATOR, 2, 4):
         cluster.wait_for_exit(node_id)
-    # With the arbitrator's log, node 3 would not stay outdated.
+    # With the arbitrator's log, the leader's peer would not stay outdated.
     for path in cluster.get_data_directory(ARBITRATOR).glob("witness.*"):
         path.unlink()
     cluster.start_nodes(ARBITRATOR, 2, 4)
-    wait_until(lambda: "for a cluster recovery" in cluster.get_log_path(2).read_text(), "the fence")
-    cluster.kill_nodes(4)
+    wait_until(lambda: "for a cluster recovery" in cluster.get_log_path(other_live).read_text(),
+               "the fence")
+    cluster.kill_nodes(leader)
     cluster.wait_for_status(lambda status: "no quorum" in str(status["blocked"]), "the wait")
-    cluster.start_nodes(3)
+    cluster.start_nodes(leader - 1)
     cluster.wait_for_status(lambda status: (status["blocked"] or {}).get("command"), "the advice")
-    result = cluster.run_command("cluster", "declare-stopped", "--node", "1,4", "--timeout", 10,
-                                 input="yes\nno\n", check=False)
+    result = cluster.run_command("cluster", "declare-stopped", "--node", f"{other_absent},{leader}",
+                                 "--timeout", 10, input="yes\nno\n", check=False)
     assert "does not end the wait" not in result.stdout
     assert "cancelled" in result.stderr
     assert "loses the durable commits" in result.stdout.split("Type yes")[1]
 
-    cluster.start_nodes(1, 4)
+    cluster.start_nodes(other_absent, leader)
     cluster.wait_until_live()
     assert cluster.run_json_command("scan", "t", "--count")["row_count"] == 100
 
@@ -195,7 +199,7 @@ def test_declaration_lasts_until_the_recovery_that_needs_it(start_cluster):
 
 
 def test_failed_drain_is_withdrawn(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2)
+    cluster = start_cluster(node_count=2, settings=STABLE_VIEW_SETTINGS)
     import_rows(cluster, 4000, "x" * 10_000)
     cluster.wait_until_healthy()
     backup = start_program(cluster.make_command("backup", tmp_path / "backup", "--max-rate", 1),

@@ -45,7 +45,7 @@ def test_gateway_serves_while_nobody_reads_its_log(cluster, free_port, closes_re
     gateway = SqlServer(free_port, (cluster.directory / "admin_password").read_text().strip())
     for _ in range(100):  # Each failed login is logged.
         with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
-            psycopg.connect(gateway.get_connection_string(), password="wrong", connect_timeout=60)
+            psycopg.connect(gateway.get_connection_string(), user="unknown", connect_timeout=60)
     assert gateway.run_psql("SELECT 1") == "1"
     process.terminate()
     assert process.wait(timeout=60) == 0

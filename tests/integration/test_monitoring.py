@@ -115,6 +115,7 @@ def test_rules_use_exported_metrics_and_have_runbook_sections(cluster, free_port
 @pytest.mark.sanitizer
 def test_node_is_healthy_but_not_ready_without_a_quorum(cluster):
     port = cluster.get_metrics_port(1)
+    cluster.wait_until_healthy()
     assert fetch_url(port, "/ready") == (200, "ok\n")
     assert fetch_url(cluster.get_metrics_port(ARBITRATOR), "/ready") == (200, "ok\n")
     assert fetch_url(port, "/cluster.toml")[0] == 404

@@ -16,7 +16,7 @@ from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 FIXTURES = PROJECT_DIRECTORY / "tests/fixtures"
-NODE_COUNTS = {"0.1.0": 2, "0.2.0": 4, "0.3.0": 4}  # By release.
+NODE_COUNTS = {"0.1.0": 2, "0.2.0": 4, "0.3.0": 4, "0.4.0": 4}  # By release.
 
 
 def unpack_cluster(start_cluster, name, node_count, **options):
@@ -31,7 +31,7 @@ def start_from_archive(start_cluster, name, node_count=2, **options):
     cluster.start_nodes(*cluster.process_ids)
     cluster.wait_until_healthy()
     status = cluster.get_status()
-    assert status["active_version"] == status["arbitrator"]["max_version"] >= 4
+    assert status["active_version"] == status["arbitrator"]["max_version"] >= 5
     return cluster
 
 
@@ -153,7 +153,7 @@ def test_backup_restores(cluster, tmp_path, release):
         check_table_definitions(gateway, release)
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 @pytest.mark.parametrize("fault", ["crash", "rack_loss", "offline_group"])
 def test_crashed_cluster_recovers_the_same_rows_as_with_its_own_release(start_cluster, release,
                                                                         fault):
@@ -163,6 +163,26 @@ def test_crashed_cluster_recovers_the_same_rows_as_with_its_own_release(start_cl
     assert cluster.sum_metric("prepared_transactions") == cluster.sum_metric("locked_keys") == 0
     assert run_workload(cluster, 200, 0.5, "--workload", "charging")["error_count"] == 0
     assert set(verify_database(cluster)["charging"].values()) == {"passed"}
+
+
+@pytest.mark.parametrize("is_erased_before_start", [True, False])
+def test_absent_node_replaces_its_peer_from_released_witness_files(start_cluster,
+                                                                   is_erased_before_start):
+    cluster = unpack_cluster(start_cluster, "release_0.4.0_absent_node", node_count=4)
+    if is_erased_before_start:
+        cluster.erase_disks(1)
+        cluster.start_nodes(*cluster.process_ids)
+    else:
+        cluster.start_nodes(0, 1, 3, 4)
+        cluster.wait_for_status(lambda status: status["nodes"][1].get("can_take_over"),
+                                "the backfill")
+        cluster.wait_for_durable_epochs()
+        cluster.kill_nodes(1)
+        cluster.erase_disks(1)
+        cluster.start_nodes(1, 2)
+    cluster.wait_until_healthy()
+    with open_gateway(cluster) as gateway:
+        check_rows(gateway, json.loads((cluster.directory / "expected.json").read_text()))
 
 
 def test_admin_logs_in_before_a_cluster_of_0_1_0_serves(start_cluster):
@@ -192,7 +212,7 @@ def read_format_versions(directory):
             for version in header.findall(path.read_bytes())}
 
 
-@pytest.mark.parametrize("release, format_version", [("0.2.0", 2), ("0.3.0", 3)])
+@pytest.mark.parametrize("release, format_version", [("0.2.0", 2), ("0.3.0", 3), ("0.4.0", 4)])
 @pytest.mark.parametrize("node_id", [0, 1])
 def test_process_that_has_not_joined_keeps_the_format_of_its_old_release(
         start_cluster, release, format_version, node_id):

@@ -12,14 +12,12 @@ from harness.programs import run_program
 @pytest.fixture(autouse=True)
 def confine_to_two_cores():
     """Child processes inherit the affinity."""
-    cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, sorted(cores)[-2:])
-    yield
-    os.sched_setaffinity(0, cores)
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
 
 
 @pytest.mark.xfail(reason="DOC5: under overload, requests time out instead of being refused",
                    raises=AssertionError)
+@pytest.mark.timing
 def test_overload_of_24_nodes_on_one_core(start_cluster):
     cluster = start_cluster(node_count=24)
     load_workload(cluster, 10_000, "charging")

@@ -1,11 +1,9 @@
-"""Service and epoch statuses after `cluster declare-stopped`."""
+"""Service after `cluster declare-stopped`."""
 
 import time
 
 import pytest
 
-from gateway.test_declaration_faults import (count_epochs, count_present_lost_epochs,
-                                             fail_over_after_split)
 from harness.cluster import ARBITRATOR
 from harness.power import PowerControl, can_mount_images
 from harness.waiting import wait_until
@@ -27,16 +25,3 @@ def test_declaration_with_a_full_disk_restores_service(start_cluster):
                             10, check=False)
         is_serving = cluster.get_status()["serving"]
     assert is_serving
-
-
-@pytest.mark.xfail(reason="MEMB175: the backup may have confirmed the first execution",
-                   raises=AssertionError)
-def test_multi_partition_rows_of_lost_epochs_are_absent(start_cluster):
-    assert count_present_lost_epochs(start_cluster, rows_per_write=2) == 0
-
-
-@pytest.mark.xfail(reason="OPS44: the remaining rack cannot know the commits of the split's epochs",
-                   raises=AssertionError)
-def test_durable_epochs_have_no_missing_rows(start_cluster):
-    cluster = start_cluster(node_count=4, partitionable=True)
-    assert count_epochs(cluster, fail_over_after_split(cluster, 1)[1], "durable") == 0

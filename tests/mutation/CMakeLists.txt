@@ -4,6 +4,7 @@ if(NOT TESSDB_BUILD_TESTS OR NOT CMAKE_BUILD_TYPE STREQUAL "Release")
   return()
 endif()
 
+set_property(DIRECTORY PROPERTY LABELS simulation)
 add_custom_target(mutants)
 add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
 set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants COST 500)
@@ -32,10 +33,11 @@ function(tessdb_add_mutant name)
   if(ARG_RARE)
     set(job_count ${seed_job_count})
   endif()
-  add_test(NAME mutant_${name} COMMAND mutant_${name}
-           --seed 1 --count 1000 --jobs ${job_count} --max-failures 10 --faults ${ARG_FAULTS})
-  set_tests_properties(mutant_${name} PROPERTIES COST 200
-    FIXTURES_REQUIRED mutants PASS_REGULAR_EXPRESSION "failed: ${ARG_EXPECTED}")
+  # grep exits at the expected failure, so SIGPIPE ends the search at the next one.
+  add_test(NAME mutant_${name} COMMAND sh -c "\"$@\" | grep -m 1 -E 'failed: ${ARG_EXPECTED}'" sh
+           $<TARGET_FILE:mutant_${name}> --seed 1 --count 1000 --jobs ${job_count} --max-failures 10
+           --faults ${ARG_FAULTS})
+  set_tests_properties(mutant_${name} PROPERTIES COST 200 FIXTURES_REQUIRED mutants)
 endfunction()
 
 tessdb_add_mutant(early_reply
@@ -142,3 +144,10 @@ tessdb_add_mutant(ignored_return RARE
   REPLACEMENT "true"
   FAULTS offline,power
   EXPECTED "P[23]")
+
+tessdb_add_mutant(missing_backfill
+  SOURCE cluster/replication/witness.cpp
+  ORIGINAL "reaches_every_disk_ = false"
+  REPLACEMENT "reaches_every_disk_ = true, backfill_.reset()"
+  FAULTS crash
+  EXPECTED "the witness files of partition")

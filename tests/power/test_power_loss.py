@@ -33,6 +33,13 @@ def replace_disk(cluster, node_id, source_directory):
     shutil.copytree(source_directory, cluster.get_data_directory(node_id), dirs_exist_ok=True)
 
 
+def remove_witness_files(cluster):
+    """Leave no process that can extend an outdated disk."""
+    for process_id in cluster.process_ids:
+        for path in cluster.get_data_directory(process_id).glob("witness.*"):
+            path.unlink()
+
+
 def restart_with_empty_disk(cluster, node_id):
     cluster.kill_nodes(node_id)
     cluster.erase_disks(node_id)
@@ -142,6 +149,7 @@ def test_a_node_restarts_with_an_old_disk(with_power_control, tmp_path):
         cluster.wait_for_durable_epochs()
         power.cut_power()
         replace_disk(cluster, 1, tmp_path / "old_disk")
+        remove_witness_files(cluster)
         start_until_live(cluster)
         kill_peers(cluster, 1)
 
@@ -167,10 +175,19 @@ def test_an_evicted_node_waits_for_the_last_replica(with_power_control):
     with with_power_control() as (cluster, power):
         kill_peers(cluster, 2)
         power.cut_power(*list_other_processes(cluster, 1))
+        remove_witness_files(cluster)
         cluster.start_nodes(*list_other_processes(cluster, 2))
         expect_recovery_to_wait(cluster, 2)
         start_until_live(cluster, 2)
         kill_peers(cluster, 1)
+
+
+def test_an_evicted_node_replaces_the_last_replica_from_witness_files(with_power_control):
+    with with_power_control() as (cluster, power):
+        kill_peers(cluster, 2)
+        power.cut_power(*list_other_processes(cluster, 1))
+        start_until_live(cluster, *list_other_processes(cluster, 2))
+        start_until_live(cluster, 2)
 
 
 def test_the_only_live_node_does_not_recover_from_an_old_disk(with_power_control, tmp_path):
@@ -184,6 +201,7 @@ def test_the_only_live_node_does_not_recover_from_an_old_disk(with_power_control
         power.cut_power(*list_other_processes(cluster, 2))
         shutil.copytree(directory, tmp_path / "current_disk")
         replace_disk(cluster, 1, tmp_path / "old_disk")
+        remove_witness_files(cluster)
         cluster.start_nodes(*cluster.process_ids)
         expect_recovery_to_wait(cluster, 1)
         assert "is an old copy" in cluster.get_status()["nodes"][0]["reason"]

@@ -23,6 +23,7 @@ VALUES_BY_TYPE = {
     "inet": ["192.0.2.1", "2001:db8::/32"],
     "bytea": ["\\x", "\\x00ff"],
 }
+SPACED_TEXTS = [" s3cret", "s3cret ", " ", "\ta", ' "a" ']
 FORMULAS = ["=1+1", "@SUM(A1)", "-2+3", "+A1", '=HYPERLINK("a","b")', "'\t=1"]
 
 
@@ -75,6 +76,41 @@ def test_import_and_copy_read_the_exported_values(shared_cluster, connections, t
         with connection.cursor().copy("COPY t FROM STDIN (FORMAT csv, HEADER)") as copy:
             copy.write(path.read_bytes())
         assert read_table(connection) == expected_rows
+
+
+@pytest.mark.parametrize("column_count", [1, 2])
+@pytest.mark.parametrize("options, arguments", [
+    ("FORMAT csv", []), ("FORMAT csv, DELIMITER E'\\t'", ["--format", "csv"]),
+    ("FORMAT text", ["--format", "text"])], ids=["csv", "tabs", "text"])
+def test_import_reads_the_output_of_copy(shared_cluster, connections, tmp_path, options, arguments,
+                                         column_count):
+    path = tmp_path / "t.csv"
+    for type_name, values in VALUES_BY_TYPE.items():
+        values = [None, *values, *(SPACED_TEXTS if type_name == "text" else [])]
+        columns = ", ".join(f"c{index} {type_name}" for index in range(column_count))
+        for source in reversed(connections):
+            create_table(source, columns, [[value] * column_count for value in values])
+        expected_rows = read_table(connections[0])
+        for source in connections:
+            with source.cursor().copy(f"COPY t TO STDOUT ({options}, HEADER)") as copy:
+                path.write_bytes(b"".join(copy))
+            create_table(connections[0], columns)
+            shared_cluster.run_command("import", "t", path, *arguments)
+            assert read_table(connections[0]) == expected_rows, type_name
+
+
+@pytest.mark.parametrize("text, arguments, expected, note", [
+    ("a,b\nx, y\n", [], " y", "kept the spaces around 1"),
+    ("a,b\nx, y\n", ["--spaces", "trim"], "y", ""),
+    ("a, b\nx, y\n", [], "y", "removed the spaces around 1"),
+    ("a, b\nx, y\n", ["--spaces", "keep"], " y", ""),
+    ('a,b\nx,"\'\t=1,2"\n', [], "=1,2", "removed the formula guard of 1"),
+    ('a,b\nx,"\'\t=1,2"\n', ["--no-formula-guard"], "'\t=1,2", "")])
+def test_import_names_its_reading_of_an_ambiguous_text(shared_cluster, connections, text, arguments,
+                                                       expected, note):
+    create_table(connections[0], "a text, b text")
+    assert note in shared_cluster.run_command("import", "t", "-", *arguments, input=text).stderr
+    assert read_table(connections[0]) == [("x", expected)]
 
 
 def test_other_programs_read_the_values_as_they_were_written(shared_cluster, connections):

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "benchmarks/load_generator/report.h"
+#include "tessdb/client_options.h"
 
 namespace tessdb::bench {
 
@@ -18,6 +19,7 @@ struct RunOptions {
   std::uint32_t rank_offset = 0;  // Added to each drawn rank, so that other rows are the busy ones.
   double second_zipf_exponent = 0;  // For a transaction's second subscriber.
   bool is_optimistic = false;       // For charging: the application follows the references.
+  double confirming_calls_per_group = ClientOptions().confirming_calls_per_group;
   bool checks_ledger = true;
   bool counts_by_group = false;  // Each interval counts the transactions that touch each group.
 };
@@ -33,6 +35,14 @@ std::vector<std::string> list_workload_names();
 // with kAlreadyExists if other tables have their names.
 Result<Report> load_workload(const std::string& config_path, const std::string& workload,
                              std::uint32_t subscriber_count);
+
+// Like load_workload, but leaves the tables empty. The load has finished once load_shard has
+// succeeded for each index below `shard_count`, in any processes.
+Result<Report> begin_sharded_load(const std::string& config_path, const std::string& workload,
+                                  std::uint32_t subscriber_count, std::uint32_t shard_count);
+// After a failure, it can be repeated.
+Result<Report> load_shard(const std::string& config_path, const std::string& workload,
+                          std::uint32_t shard_index);
 
 Result<Report> run_workload(const std::string& config_path, RunOptions options);
 

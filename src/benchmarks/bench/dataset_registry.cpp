@@ -62,20 +62,18 @@ Result<std::unique_ptr<Client>> connect_bulk_client(const std::string& config_pa
                                        .unavailable_timeout = 5s});
 }
 
-Result<std::uint32_t> read_subscriber_count(Client& client, const DatasetKind& kind) {
+Result<std::uint32_t> read_dataset_number(Client& client, const std::string& name) {
   Program program;
-  program.read("bench_dataset", {kind.name}).returning_columns({"subscriber_count"});
+  program.read("bench_dataset", {name}).returning_columns({"subscriber_count"});
   const TransactionResult result = client.execute(program);
   if (result.get_code() == ErrorCode::kUnknownTable || (result.is_ok() && !result[0].has_row())) {
-    return make_error(ErrorCode::kNotFound,
-                      "{0} is not loaded; run `tessdb bench load --workload {0}`", kind.name);
+    return make_error(ErrorCode::kNotFound, "bench_dataset has no row \"{}\"", name);
   }
   TESSDB_RETURN_IF_ERROR(result.get_status());
   return static_cast<std::uint32_t>(result[0].get_value(0).get_int64());
 }
 
-Status write_subscriber_count(Client& client, const DatasetKind& kind,
-                              std::uint32_t subscriber_count) {
+Status write_dataset_numbers(Client& client, const std::map<std::string, std::uint32_t>& numbers) {
   Status status = client.create_table(
       {.name = "bench_dataset",
        .columns = {{"name", ValueType::kText}, {"subscriber_count", ValueType::kInt64, false}},
@@ -84,8 +82,19 @@ Status write_subscriber_count(Client& client, const DatasetKind& kind,
     return status;
   }
   Program program;
-  program.upsert("bench_dataset", {kind.name}).set("subscriber_count", subscriber_count);
+  for (const auto& [name, number] : numbers) {
+    program.upsert("bench_dataset", {name}).set("subscriber_count", number);
+  }
   return client.execute(program, {}, {.timeout = 10min, .waits_for_durability = true}).get_status();
+}
+
+Result<std::uint32_t> read_subscriber_count(Client& client, const DatasetKind& kind) {
+  Result<std::uint32_t> count = read_dataset_number(client, kind.name);
+  if (count.get_code() == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kNotFound,
+                      "{0} is not loaded; run `tessdb bench load --workload {0}`", kind.name);
+  }
+  return count;
 }
 
 void mark_dataset_table(TableSchema& table) {

@@ -2,6 +2,8 @@
 
 // The known workloads, and the table bench_dataset, which records the datasets of a cluster.
 
+#include <map>
+
 #include "benchmarks/bench/dataset.h"
 
 namespace tessdb::bench {
@@ -18,11 +20,13 @@ Result<const DatasetKind*> find_dataset_kind(const std::string& workload_name);
 // Returns a caller-driven client whose timeout suits bulk work.
 Result<std::unique_ptr<Client>> connect_bulk_client(const std::string& config_path);
 
+// The numbers of bench_dataset. Reading fails with kNotFound if `name` has none, and writing
+// returns when the change is durable.
+Result<std::uint32_t> read_dataset_number(Client& client, const std::string& name);
+Status write_dataset_numbers(Client& client, const std::map<std::string, std::uint32_t>& numbers);
+
 // Returns 0 for a load that has started but not finished, and kNotFound if none has started.
 Result<std::uint32_t> read_subscriber_count(Client& client, const DatasetKind& kind);
-// Returns when the change is durable.
-Status write_subscriber_count(Client& client, const DatasetKind& kind,
-                              std::uint32_t subscriber_count);
 
 // Marks `table` as one that a load has created.
 void mark_dataset_table(TableSchema& table);

@@ -27,9 +27,11 @@ Status connect_clients(const std::string& config_path, const RunOptions& options
                        std::vector<ClientSet>& client_sets) {
   // Each batch of arrivals is flushed. Under load, the second step of a call that needed a hint
   // waits for that flush instead of taking a packet of its own.
-  const ClientOptions client_options{.threading = Threading::kCallerDriven,
-                                     .batch_delay_per_request = 16us,
-                                     .max_batch_delay = 2 * options.load.get_batch_interval()};
+  const ClientOptions client_options{
+      .threading = Threading::kCallerDriven,
+      .batch_delay_per_request = 16us,
+      .max_batch_delay = 2 * options.load.get_batch_interval(),
+      .confirming_calls_per_group = options.confirming_calls_per_group};
   for (std::size_t index = 0; index < options.client_count; ++index) {
     TESSDB_RETURN_IF_ERROR(
         client_sets[index % client_sets.size()].add_client(config_path, client_options));

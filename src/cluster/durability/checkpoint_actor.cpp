@@ -35,6 +35,9 @@ void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) 
     for (const std::string& name : request.names) {
       remove_file(name);
     }
+    if (message.sender.lane == kLogLane) {
+      context_.transport.send(message.sender, FilesRemoved{});
+    }
   });
   dispatch_message<VerifyFile>(
       message, [&](VerifyFile& request) { verifier_.emplace(files_, std::move(request.file)); });
@@ -79,6 +82,11 @@ void CheckpointActor::write_piece(const WritePiece& request) {
   if (const auto write = writes_.find(request.partition); write != writes_.end()) {
     if (const Status status = write->second.writer.append_piece(piece); status.is_ok()) {
       written_bytes_.add(static_cast<std::int64_t>(piece.size()));
+      std::uint64_t& unreported_bytes = write->second.unreported_bytes;
+      unreported_bytes += piece.size();
+      if (unreported_bytes >= settings_.disk_io_bytes) {
+        report_progress(request.partition, std::exchange(unreported_bytes, 0));
+      }
     } else {
       fail_checkpoint(request.partition, write->second.id, status);
     }
@@ -113,7 +121,14 @@ void CheckpointActor::continue_read_back() {
   } else if (*is_complete) {
     read_backs_.erase(checkpoint.partition);
     workers_.send(CheckpointWritten{checkpoint.partition, checkpoint});
+  } else {
+    report_progress(checkpoint.partition, settings_.disk_io_bytes);
   }
+}
+
+void CheckpointActor::report_progress(PartitionId partition, std::uint64_t byte_count) {
+  context_.transport.send({context_.self.node, kLogLane}, CheckpointProgress{partition, byte_count},
+                          Urgency::kDeferred);
 }
 
 void CheckpointActor::fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error) {

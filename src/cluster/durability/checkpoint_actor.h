@@ -19,6 +19,7 @@ class CheckpointActor final : public Actor {
   struct Write {
     CheckpointId id;
     CheckpointWriter writer;
+    std::uint64_t unreported_bytes = 0;  // See CheckpointProgress.
   };
   struct ReadBack {
     CheckpointHeader checkpoint;
@@ -34,6 +35,7 @@ class CheckpointActor final : public Actor {
   void write_piece(const WritePiece& request);
   void finish_checkpoint(CheckpointHeader checkpoint);
   void continue_read_back();
+  void report_progress(PartitionId partition, std::uint64_t byte_count);
   void fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error);
   void cancel_work(PartitionId partition);
   void remove_file(const std::string& name);

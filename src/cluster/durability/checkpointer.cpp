@@ -17,7 +17,7 @@ void Checkpointer::start_scan(const CheckpointHeader& header, TimePoint now) {
   cursor_ = state_.start_snapshot();
   initial_bytes_ = state_.estimate_snapshot_bytes();
   scanned_bytes_ = 0;
-  required_bytes_ = overdue_bytes_ = 0;
+  required_bytes_ = 0;
   is_log_delayed_ = false;
   next_piece_time_ = now;
 }
@@ -63,14 +63,27 @@ void Checkpointer::handle_message(const Message& message) {
       message, [&](const StartCheckpoint& request) { partition_count_ = request.partition_count; });
   dispatch_message<CheckpointWritten>(message,
                                       [&](const auto& written) { handle_written(written); });
-  dispatch_message<RequireProgress>(message, [&](const RequireProgress& progress) {
-    is_urgent_ |= progress.is_urgent;
-    is_log_delayed_ = progress.is_log_delayed;
-    const auto total_bytes = static_cast<double>(state_.estimate_snapshot_bytes());
-    required_bytes_ = static_cast<std::uint64_t>(progress.fraction * total_bytes);
-    overdue_bytes_ = static_cast<std::uint64_t>(progress.overdue_fraction * total_bytes);
-    rate_factor_ = progress.rate_factor;
-  });
+  dispatch_message<RequireProgress>(message,
+                                    [&](const auto& progress) { handle_requirement(progress); });
+}
+
+// The log grows in batches. A burst after each one would delay the worker's requests, so the scan
+// spreads what it lacks over two epochs.
+void Checkpointer::handle_requirement(const RequireProgress& progress) {
+  const DurabilitySettings& settings = channel_.get_settings();
+  is_urgent_ |= progress.is_urgent;
+  is_log_delayed_ = progress.is_log_delayed;
+  const double max_rate =
+      progress.rate_factor * static_cast<double>(settings.checkpoint_max_bytes_per_second);
+  const double required_bytes =
+      progress.fraction * static_cast<double>(state_.estimate_snapshot_bytes());
+  const double rate = std::clamp<double>(
+      (required_bytes - static_cast<double>(scanned_bytes_)) / (2 * settings.epoch_interval / 1.0s),
+      0.0, max_rate);
+  const bool is_overdue = progress.fraction >= 1;
+  required_bytes_ = is_overdue ? std::numeric_limits<std::uint64_t>::max()
+                               : static_cast<std::uint64_t>(required_bytes);
+  catch_up_bytes_per_second_ = static_cast<std::uint64_t>(is_overdue ? max_rate : rate);
 }
 
 TimePoint Checkpointer::poll(Lsn applied_lsn, Lsn commit_lsn, TimePoint now) {
@@ -113,21 +126,17 @@ void Checkpointer::scan_piece(Lsn applied_lsn, TimePoint now) {
 
 std::uint64_t Checkpointer::get_bytes_per_second() const {
   const DurabilitySettings& settings = channel_.get_settings();
-  if (scanned_bytes_ < overdue_bytes_) {
-    return static_cast<std::uint64_t>(
-        rate_factor_ * static_cast<double>(settings.checkpoint_max_bytes_per_second));
-  }
   // A scan that far exceeds the initial size follows inserts, and ends only by overtaking them.
   const bool follows_inserts =
       scanned_bytes_ > initial_bytes_ + initial_bytes_ / 8 + settings.disk_io_bytes;
-  if (scanned_bytes_ < required_bytes_ || follows_inserts) {
-    return settings.checkpoint_max_bytes_per_second;
-  }
   const std::uint64_t node_bytes = state_.estimate_snapshot_bytes() * partition_count_;
-  const auto required_rate = static_cast<std::uint64_t>(static_cast<double>(node_bytes) /
+  const auto duration_rate = static_cast<std::uint64_t>(static_cast<double>(node_bytes) /
                                                         (settings.checkpoint_max_duration / 1.0s));
-  return std::min(std::max(settings.checkpoint_bytes_per_second, required_rate),
-                  settings.checkpoint_max_bytes_per_second);
+  const std::uint64_t rate =
+      follows_inserts ? settings.checkpoint_max_bytes_per_second
+                      : std::min(std::max(settings.checkpoint_bytes_per_second, duration_rate),
+                                 settings.checkpoint_max_bytes_per_second);
+  return std::max(rate, scanned_bytes_ < required_bytes_ ? catch_up_bytes_per_second_ : 0);
 }
 
 void Checkpointer::handle_written(const CheckpointWritten& written) {

@@ -37,6 +37,7 @@ class Checkpointer {
   void create_file(const CheckpointHeader& header, Phase phase);
   void scan_piece(Lsn applied_lsn, TimePoint now);
   [[nodiscard]] std::uint64_t get_bytes_per_second() const;
+  void handle_requirement(const RequireProgress& progress);
   void handle_written(const CheckpointWritten& written);
   void report_end(const std::optional<CheckpointHeader>& checkpoint);
 
@@ -50,8 +51,7 @@ class Checkpointer {
   std::uint64_t initial_bytes_ = 0;  // The estimated size at the start of the scan.
   std::uint64_t scanned_bytes_ = 0;
   std::uint64_t required_bytes_ = 0;
-  std::uint64_t overdue_bytes_ = 0;  // See RequireProgress for both.
-  double rate_factor_ = 1;
+  std::uint64_t catch_up_bytes_per_second_ = 0;  // It applies up to `required_bytes_`.
   bool is_log_delayed_ = false;
   bool is_urgent_ = false;  // It ignores `start_limit_`.
   Lsn start_limit_ = std::numeric_limits<Lsn>::max();

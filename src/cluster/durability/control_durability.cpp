@@ -3,13 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/durability/log_rate_meter.h"
+#include "cluster/replication/messages.h"
 #include "protocol/epoch_numbers.h"
 
 namespace tessdb {
 namespace {
 
 constexpr const char* kStopReason = "the cluster is stopping";
-constexpr Duration kWritePauseDuration = 500ms;
 // Each epoch message supersedes the earlier ones, so a peer that does not read is sent no more.
 constexpr std::size_t kMaxQueuedBytes = 16 * kKiB;
 
@@ -26,6 +26,7 @@ bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
 ControlDurability::ControlDurability(const ActorContext& context)
     : context_(context),
       settings_(context.config.durability),
+      witnessed_epochs_(context.get_worker_count()),
       lag_meter_(context.metrics),
       disk_unhealthy_(context.metrics.get_gauge("disk_unhealthy",
                                                 "1 while the node's disk fails, stalls or lags")) {}
@@ -53,10 +54,18 @@ void ControlDurability::handle_message(const Message& message, TimePoint now) {
     disk_ = std::move(report);
     advance_announced_epoch(disk_.closed_epoch);
   });
+  dispatch_message<WitnessedEpochUpdate>(message, [&](const WitnessedEpochUpdate& update) {
+    witnessed_epochs_.at(message.sender.lane - kFirstWorkerLane) = update.epoch;
+  });
   dispatch_message<StopFence>(message, [&](const StopFence& echo) { handle_fence_echo(echo); });
   dispatch_message<EpochAnnouncement>(message, [&](EpochAnnouncement& announcement) {
     if (is_current(announcement.announced)) {
       handle_announcement(std::move(announcement), now);
+    }
+  });
+  dispatch_message<LogAllowance>(message, [&](const LogAllowance& allowance) {
+    if (is_current(allowance.announced)) {
+      log_allowances_[{message.sender.node, message.incarnation}] = allowance;
     }
   });
   dispatch_message<WatermarkConfirmation>(message, [&](const WatermarkConfirmation& confirmation) {
@@ -75,6 +84,7 @@ TimePoint ControlDurability::poll(TimePoint now) {
   if (!has_view()) {
     return kNever;
   }
+  cancel_obsolete_stop();
   if (leader_ && now >= get_next_announcement_time()) {
     announce_epoch(*leader_, now);
   }
@@ -91,6 +101,14 @@ TimePoint ControlDurability::poll(TimePoint now) {
 
 void ControlDurability::install_view(const View& view, TimePoint now) {
   const bool is_new_generation = !has_view() || view.get_generation() != view_.get_generation();
+  if (has_view() && view_.get_group(context_.self.node).list_witness_sets().empty()) {
+    unwitnessed_epoch_ = disk_.closed_epoch;
+  }
+  if (const Member* leader = find_member(view, view.leader);
+      !has_view() || !view_.topology.is_member(view.leader) || leader == nullptr ||
+      !contains_member(view_.get_group(view.leader).get_replicas(), *leader)) {
+    min_stop_view_ = view.number;
+  }
   view_ = view;
   set_placement(view);
   if (is_new_generation) {
@@ -108,7 +126,7 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
   } else if (leader_) {
     leader_->handle_view_change();
   } else {
-    leader_.emplace(view_, settings_.disk_timeout);
+    leader_.emplace(view_, settings_);
     announcement_time_ = now - kIdleIntervalFactor * settings_.epoch_interval;
   }
 }
@@ -159,18 +177,19 @@ void ControlDurability::start_generation() {
   const Epoch restart_epoch = get_last_restart_epoch(view_);
   known_ = {
       .announced = get_first_epoch(view_), .watermark = restart_epoch, .durable = restart_epoch};
+  advance_announced_epoch(inherited_announced_epoch_);
+  if (inherited_durable_epoch_.generation == view_.get_generation()) {
+    known_.watermark = known_.durable = inherited_durable_epoch_;
+  }
   leader_.reset();
   is_frozen_ = false;
-  fenced_worker_count_ = 0;
+  pending_fence_count_ = 0;
   exit_time_ = kNever;
 }
 
 void ControlDurability::request_cluster_stop() {
   known_.stop_phase = std::max(known_.stop_phase, StopPhase::kRefusingWrites);
-}
-
-void ControlDurability::request_write_pause(TimePoint now) {
-  pause_request_deadline_ = now + kWritePauseDuration;
+  known_.stop_view = std::max(known_.stop_view, view_.number);
 }
 
 bool ControlDurability::is_durable_replica(NodeId node) const {
@@ -189,7 +208,6 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
     known_.non_durable_replicas = std::move(announcement.non_durable_replicas);
     known_.unhealthy_disks = std::move(announcement.unhealthy_disks);
     known_.silent_group = announcement.silent_group;
-    known_.pauses_writes = announcement.pauses_writes;
     known_.interval_nanoseconds = announcement.interval_nanoseconds;
     known_.covered_groups = std::move(announcement.covered_groups);
     known_.slow_groups = std::move(announcement.slow_groups);
@@ -198,11 +216,13 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
   known_.announced = std::max(known_.announced, announcement.announced);
   known_.watermark = std::max(known_.watermark, announcement.watermark);
   known_.durable = std::max(known_.durable, announcement.durable);
-  enter_stop_phase(announcement.stop_phase, now);
+  subscriptions_.merge(announcement.subscriptions);
+  enter_stop_phase(announcement.stop_phase, announcement.stop_view, now);
   extend_announcement_deadline(now);
   needs_watermark_sync_ = true;
   closed_at_announcement_ = disk_.closed_epoch;
   ++unanswered_announcement_count_;
+  send_log_allowance();
 }
 
 // After a promotion, the logs can have epochs whose announcements no running node has received.
@@ -220,10 +240,8 @@ void ControlDurability::extend_announcement_deadline(TimePoint now) {
 void ControlDurability::handle_report(Member sender, EpochReport report, TimePoint now) {
   known_.announced = std::max(known_.announced, report.announced);
   last_write_epoch_ = std::max(last_write_epoch_, report.last_write_epoch);
-  enter_stop_phase(report.stop_phase, now);
-  if (report.requests_write_pause) {
-    write_pause_deadline_ = now + kWritePauseDuration;
-  }
+  subscriptions_.merge(report.subscriptions);
+  enter_stop_phase(report.stop_phase, report.stop_view, now);
   if (leader_) {
     leader_->record_report(sender, std::move(report));
   }
@@ -233,23 +251,40 @@ void ControlDurability::handle_fence_echo(const StopFence& echo) {
   if (echo.generation == view_.get_generation()) {
     // A partition can be ahead of its node's announcements, and the stop must include its epoch.
     known_.announced = std::max(known_.announced, echo.partition_epoch);
-    ++fenced_worker_count_;
+    --pending_fence_count_;
   }
 }
 
-void ControlDurability::enter_stop_phase(StopPhase phase, TimePoint now) {
+void ControlDurability::enter_stop_phase(StopPhase phase, ViewNumber stop_view, TimePoint now) {
+  if (phase == StopPhase::kRunning || stop_view < min_stop_view_) {
+    return;
+  }
+  known_.stop_view = std::max(known_.stop_view, stop_view);
   const auto is_entering = [&](StopPhase next) {
     return known_.stop_phase < next && next <= phase;
   };
   if (is_entering(StopPhase::kRefusingRequests)) {
     send_to_workers(ServingUpdate{false, kStopReason});
     send_to_workers(StopFence{view_.get_generation()});
+    pending_fence_count_ += context_.get_worker_count();
   }
   if (is_entering(StopPhase::kStopped)) {
     spdlog::info("clean stop: every acknowledged commit is durable");
     exit_time_ = now + settings_.stop_linger;
   }
   known_.stop_phase = std::clamp(phase, known_.stop_phase, StopPhase::kStopped);
+}
+
+// The membership service has been polled since the last phase began, so it resumes the workers.
+void ControlDurability::cancel_obsolete_stop() {
+  if (known_.stop_phase != StopPhase::kRunning && !is_exiting_ &&
+      known_.stop_view < min_stop_view_) {
+    spdlog::warn(
+        "cancelled the cluster stop of view {}, because view {} has a new process as its leader",
+        known_.stop_view, min_stop_view_);
+    known_.stop_phase = StopPhase::kRunning;
+    exit_time_ = kNever;
+  }
 }
 
 // Epochs are most of the CPU cost of an idle cluster, so they are longer while nothing awaits them.
@@ -263,8 +298,14 @@ TimePoint ControlDurability::get_next_announcement_time() const {
 void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
   announcement_time_ = now;
   EpochAnnouncement announcement = leader.make_announcement(known_, now);
+  // Until a view has the bounds of the fork, a recovery must not keep an epoch after it.
+  if (view_.is_discarding_epochs && !view_.last_kept_epoch) {
+    announcement.watermark = known_.watermark;
+    announcement.durable = known_.durable;
+  }
+  announcement.stop_view = view_.number;
+  announcement.subscriptions = subscriptions_;
   announcement.interval_nanoseconds = settings_.epoch_interval / 1ns;
-  announcement.pauses_writes = now < write_pause_deadline_;
   for (const NodeId node : view_.topology.list_members()) {
     if (node != context_.self.node) {
       send_to_peer(node, announcement);
@@ -296,15 +337,29 @@ void ControlDurability::sync_watermark(TimePoint now) {
                     known_.watermark,
                     may_be_left_out ? Epoch{} : known_.durable,
                     view_.restart_epochs,
-                    {known_.announced.generation, known_.announced.number - 1}});
+                    {known_.announced.generation, known_.announced.number - 1},
+                    is_counted_disk({context_.self.node, context_.incarnation})});
 }
 
-// An announcement causes a watermark sync and a log sync, and one report follows both. If they take
-// longer than an epoch, the next announcement is answered at once too.
+bool ControlDurability::has_witnesses() const {
+  const GroupView& group = view_.get_group(context_.self.node);
+  return !group.witnesses.empty() && find_member(group.live, context_.self.node) != nullptr;
+}
+
+std::optional<Epoch> ControlDurability::find_witnessed_epoch() const {
+  return has_witnesses()
+             ? std::optional(std::max(unwitnessed_epoch_, std::ranges::min(witnessed_epochs_)))
+             : std::nullopt;
+}
+
+// An announcement causes a watermark sync, a log sync and a sync of any witnesses, and one report
+// follows them. If they take longer than an epoch, the next announcement is answered at once too.
 void ControlDurability::send_report(TimePoint now) {
-  const bool has_synced_both =
-      !is_syncing_watermark() && disk_.closed_epoch > closed_at_announcement_;
-  const std::uint32_t remaining_count = has_synced_both ? 0 : 1;
+  const std::optional<Epoch> witnessed = find_witnessed_epoch();
+  const bool has_synced_all = !is_syncing_watermark() &&
+                              std::min(disk_.closed_epoch, witnessed.value_or(disk_.closed_epoch)) >
+                                  closed_at_announcement_;
+  const std::uint32_t remaining_count = has_synced_all ? 0 : 1;
   if (is_frozen_ || unanswered_announcement_count_ <= remaining_count) {
     return;
   }
@@ -313,16 +368,19 @@ void ControlDurability::send_report(TimePoint now) {
     return;
   }
   unanswered_announcement_count_ = remaining_count;
-  EpochReport report{.term = view_.get_group(context_.self.node).term,
-                     .announced = known_.announced,
-                     .closed = is_disk_report_current() ? disk_.closed_epoch : Epoch{},
-                     .last_write_epoch = disk_.last_write_epoch,
-                     .disk = get_disk_summary().value_or(DiskSummary{}),
-                     .has_disk_failure = disk_.has_error || is_stalled,
-                     .stop_phase = known_.stop_phase,
-                     .is_fenced = fenced_worker_count_ == context_.get_worker_count(),
-                     .backlog_limit = get_backlog_limit(now),
-                     .requests_write_pause = now < pause_request_deadline_};
+  EpochReport report{
+      .term = view_.get_group(context_.self.node).term,
+      .announced = known_.announced,
+      .closed = is_disk_report_current() ? disk_.closed_epoch : Epoch{},
+      .witnessed = witnessed,
+      .last_write_epoch = disk_.last_write_epoch,
+      .disk = get_disk_summary().value_or(DiskSummary{}),
+      .has_disk_failure = disk_.has_error || is_stalled,
+      .stop_phase = known_.stop_phase,
+      .is_fenced = known_.stop_phase >= StopPhase::kRefusingRequests && pending_fence_count_ == 0,
+      .backlog_limit = get_backlog_limit(now),
+      .stop_view = known_.stop_view,
+      .subscriptions = subscriptions_};
   if (leader_) {
     handle_report({context_.self.node, context_.incarnation}, std::move(report), now);
   } else {
@@ -337,7 +395,24 @@ std::uint64_t ControlDurability::get_backlog_limit(TimePoint now) const {
       duration < settings_.epoch_interval / 2) {
     return disk_.backlog_limit;
   }
-  return LogRateMeter::estimate_stall_limit(settings_, disk_.peak_backlog_limit, duration);
+  return LogRateMeter::estimate_stall_limit(settings_, context_.get_worker_count(),
+                                            disk_.peak_backlog_limit, duration);
+}
+
+bool ControlDurability::is_counted_disk(Member member) const {
+  return contains_member(view_.get_group(context_.self.node).list_counted_disks(), member);
+}
+
+void ControlDurability::send_log_allowance() {
+  const Member self{context_.self.node, context_.incarnation};
+  if (!disk_.log_allowance && !log_allowances_.contains(self)) {
+    return;
+  }
+  const LogAllowance allowance{known_.announced, disk_.log_allowance};
+  for (const NodeId peer : view_.topology.list_peers(self.node)) {
+    send_to_peer(peer, allowance);
+  }
+  log_allowances_[self] = allowance;
 }
 
 void ControlDurability::update_log_limit() {
@@ -347,6 +422,16 @@ void ControlDurability::update_log_limit() {
       limit = {slow.closed, slow.backlog_limit / context_.get_worker_count()};
     }
   }
+  std::erase_if(log_allowances_, [&](const auto& entry) {
+    const auto& [member, allowance] = entry;
+    const Epoch expiry{allowance.announced.generation,
+                       allowance.announced.number + kMaxSilentEpochCount};
+    return expiry < known_.announced || !is_counted_disk(member) || !allowance.byte_count;
+  });
+  for (const auto& [member, allowance] : log_allowances_) {
+    const std::uint64_t share = allowance.byte_count.value() / context_.get_worker_count();
+    limit.epoch_bytes = std::min(limit.epoch_bytes.value_or(share), share);
+  }
   if (std::exchange(log_limit_, limit) != limit) {
     send_to_workers(limit);
   }
@@ -354,7 +439,7 @@ void ControlDurability::update_log_limit() {
 
 void ControlDurability::update_workers(TimePoint now) {
   const Epoch durable =
-      std::max(known_.durable, Epoch{view_.get_generation(), get_epoch_offset(view_.cluster_id)});
+      std::max(known_.durable, Epoch{view_.get_generation(), get_first_epoch(view_).number - 1});
   const Duration lag = settings_.epoch_interval *
                        static_cast<std::int64_t>(known_.announced.number - durable.number);
 
@@ -363,9 +448,6 @@ void ControlDurability::update_workers(TimePoint now) {
   update.interval_nanoseconds = known_.interval_nanoseconds;
   if (known_.stop_phase != StopPhase::kRunning) {
     update.write_refusal = Status(ErrorCode::kUnavailable, kStopReason);
-  } else if (known_.pauses_writes) {
-    update.write_refusal = Status(ErrorCode::kUnavailable,
-                                  "a node is exiting, and commits will need the absent arbitrator");
   } else if (lag > settings_.max_durable_lag) {
     update.write_refusal = make_error(
         ErrorCode::kUnavailable,

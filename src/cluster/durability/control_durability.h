@@ -32,8 +32,17 @@ class ControlDurability final : public Actor {
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Starts a clean stop of the whole cluster. Any node may call it.
   void request_cluster_stop();
-  // Makes all groups refuse writes, until about a second after the last call.
-  void request_write_pause(TimePoint now);
+  // Continues from the epochs that the process's predecessor knew. Call it before install_view.
+  void inherit_epochs(Epoch announced, Epoch durable) {
+    inherited_announced_epoch_ = announced;
+    inherited_durable_epoch_ = durable;
+  }
+
+  // Passes `summary` on with the epoch messages. Returns the newest one that any node has passed.
+  const SubscriptionSummary& merge_subscriptions(const SubscriptionSummary& summary) {
+    subscriptions_.merge(summary);
+    return subscriptions_;
+  }
 
   // Returns std::nullopt until the data directory has been read for all of the node's partitions.
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const {
@@ -44,8 +53,14 @@ class ControlDurability final : public Actor {
   }
   [[nodiscard]] bool has_disk_error() const { return disk_.has_error; }
   [[nodiscard]] bool is_watermark_sync_overdue(TimePoint now) const {
-    return is_syncing_watermark() && now - watermark_request_time_ > settings_.disk_timeout;
+    return get_watermark_sync_age(now) > settings_.disk_timeout;
   }
+  // Returns zero unless a sync is running.
+  [[nodiscard]] Duration get_watermark_sync_age(TimePoint now) const {
+    return is_syncing_watermark() ? now - watermark_request_time_ : Duration{};
+  }
+  // Returns the number of groups whose disks are all slow, by the leader's last announcement.
+  [[nodiscard]] std::size_t count_slow_groups() const { return known_.slow_groups.size(); }
   // Returns the last update sent to the workers. `durable` is at least the last restart epoch.
   [[nodiscard]] const EpochUpdate& get_epochs() const { return worker_update_; }
   [[nodiscard]] StopPhase get_stop_phase() const {
@@ -70,14 +85,20 @@ class ControlDurability final : public Actor {
   void extend_announcement_deadline(TimePoint now);
   void handle_report(Member sender, EpochReport report, TimePoint now);
   void handle_fence_echo(const StopFence& echo);
-  void enter_stop_phase(StopPhase phase, TimePoint now);
+  void enter_stop_phase(StopPhase phase, ViewNumber stop_view, TimePoint now);
+  void cancel_obsolete_stop();
 
   [[nodiscard]] TimePoint get_next_announcement_time() const;
   void announce_epoch(EpochLeader& leader, TimePoint now);
   [[nodiscard]] bool is_syncing_watermark() const;
   void sync_watermark(TimePoint now);
+  [[nodiscard]] bool has_witnesses() const;
+  // See EpochReport::witnessed.
+  [[nodiscard]] std::optional<Epoch> find_witnessed_epoch() const;
   void send_report(TimePoint now);
   [[nodiscard]] std::uint64_t get_backlog_limit(TimePoint now) const;
+  [[nodiscard]] bool is_counted_disk(Member member) const;
+  void send_log_allowance();
   void update_log_limit();
   void update_workers(TimePoint now);
   template <typename M>
@@ -95,13 +116,20 @@ class ControlDurability final : public Actor {
   EpochAnnouncement known_;                   // The newest of everything that this node has heard.
   TimePoint announcement_deadline_ = kNever;  // The leader counts as silent from this time on.
   EpochUpdate worker_update_;
+  SubscriptionSummary subscriptions_;
   SetLogLimit log_limit_;
+  std::map<Member, LogAllowance> log_allowances_;  // Of the group's nodes.
+  Epoch inherited_announced_epoch_;
+  Epoch inherited_durable_epoch_;
 
   SetStoredPartitions stored_;
   std::uint64_t min_stored_number_ = 0;  // Earlier reports lack a partition that the node owns.
   std::vector<Term> copy_terms_;
   TimePoint last_copy_progress_time_ = kNever;
   DiskReport disk_;
+  std::vector<Epoch> witnessed_epochs_;  // Of each worker.
+  // The last epoch that was closed before the group had witnesses. Only their backfill has it.
+  Epoch unwitnessed_epoch_;
   bool needs_watermark_sync_ = false;
   std::uint64_t watermark_request_number_ = 0;
   TimePoint watermark_request_time_;
@@ -110,10 +138,9 @@ class ControlDurability final : public Actor {
   std::uint32_t unanswered_announcement_count_ = 0;
   Epoch closed_at_announcement_;
 
-  std::uint32_t fenced_worker_count_ = 0;
+  ViewNumber min_stop_view_;  // The last one whose leader was a new process.
+  std::uint32_t pending_fence_count_ = 0;
   TimePoint exit_time_ = kNever;
-  TimePoint pause_request_deadline_ = TimePoint::min();  // Of this node's request.
-  TimePoint write_pause_deadline_ = TimePoint::min();    // Of the requests that it has received.
   bool is_exiting_ = false;
 
   DurableLagMeter lag_meter_;

@@ -211,7 +211,8 @@ Status DataDirectory::write_watermark(ClusterId cluster_id, Epoch watermark, Ter
                                .node = watermark_.node,
                                .watermark = std::max(watermark_.watermark, watermark),
                                .covered_term = std::max(watermark_.covered_term, covered_term),
-                               .log_end = log_end_};
+                               .log_end = log_end_,
+                               .subscription_epoch = watermark_.subscription_epoch};
   TESSDB_RETURN_IF_ERROR(watermark_file_.write_record(record));
   watermark_ = record;
   watermark_state_ = WatermarkState::kValid;
@@ -222,18 +223,21 @@ std::vector<std::string> DataDirectory::release_obsolete_files(
     Epoch durable_epoch, const std::vector<Epoch>& restart_epochs) {
   std::vector<std::string> names = std::exchange(unusable_files_, {});
   std::uint64_t first_segment = log_end_.segment;
+  const std::optional<LogRetention> retention = get_retention();
   for (auto& [partition, images] : partitions_) {
-    images.discard_obsolete(durable_epoch, restart_epochs);
+    images.discard_obsolete(durable_epoch, restart_epochs, retention);
     if (!is_stored(partition) && images.get_closed_epoch() < durable_epoch) {
       images.discard_all();
     }
+    images.retain_discarded_logs(retention);
+    removed_epoch_ = std::max(removed_epoch_, images.get_removed_epoch());
     for (const CheckpointHeader& checkpoint : images.take_discarded_checkpoints()) {
       names.push_back(format_checkpoint_name(partition, checkpoint.id));
     }
     first_segment = std::min(first_segment, images.find_first_segment().value_or(first_segment));
   }
   std::erase_if(partitions_, [&](const auto& entry) {
-    return !is_stored(entry.first) && entry.second.is_empty();
+    return !is_stored(entry.first) && entry.second.is_empty() && !entry.second.has_discarded_logs();
   });
   while (!segment_sizes_.empty() && segment_sizes_.begin()->first < first_segment) {
     names.push_back(format_segment_name(segment_sizes_.begin()->first));
@@ -245,6 +249,35 @@ std::vector<std::string> DataDirectory::release_obsolete_files(
     std::ranges::move(std::exchange(discarded_segments_, {}), std::back_inserter(names));
   }
   return names;
+}
+
+std::optional<LogRetention> DataDirectory::get_retention() const {
+  if (!retained_epoch_) {
+    return std::nullopt;
+  }
+  LogRetention retention{*retained_epoch_, log_end_.segment};
+  std::uint64_t byte_count = 0;
+  for (auto segment = segment_sizes_.rbegin(); segment != segment_sizes_.rend(); ++segment) {
+    byte_count += segment->second;
+    if (byte_count > settings_.max_retained_log_bytes) {
+      break;
+    }
+    retention.first_segment = segment->first;
+  }
+  return retention;
+}
+
+std::uint64_t DataDirectory::sum_retained_bytes() const {
+  std::uint64_t end_segment = log_end_.segment;
+  for (const auto& [partition, images] : partitions_) {
+    end_segment = std::min(end_segment, images.find_first_replayed_segment().value_or(end_segment));
+  }
+  std::uint64_t byte_count = 0;
+  for (auto segment = segment_sizes_.begin();
+       segment != segment_sizes_.end() && segment->first < end_segment; ++segment) {
+    byte_count += segment->second;
+  }
+  return byte_count;
 }
 
 bool DataDirectory::discard_damaged_file(const std::string& name) {

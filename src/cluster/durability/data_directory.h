@@ -31,6 +31,18 @@ class DataDirectory {
   // Returns the names of the files that are no longer needed, damaged ones included.
   std::vector<std::string> release_obsolete_files(Epoch durable_epoch,
                                                   const std::vector<Epoch>& restart_epochs);
+  // Makes release_obsolete_files keep the records after the close of `epoch`, in the last
+  // max_retained_log_bytes of the log.
+  void retain_log(std::optional<Epoch> epoch) { retained_epoch_ = epoch; }
+  // The next write_watermark stores it. See WatermarkRecord.
+  void set_subscription_epoch(std::optional<Epoch> epoch) { watermark_.subscription_epoch = epoch; }
+  [[nodiscard]] std::optional<Epoch> get_subscription_epoch() const {
+    return watermark_.subscription_epoch;
+  }
+  // Returns the size of the segments that no restore reads.
+  [[nodiscard]] std::uint64_t sum_retained_bytes() const;
+  // Returns the last epoch whose close record release_obsolete_files has given up.
+  [[nodiscard]] Epoch get_removed_epoch() const { return removed_epoch_; }
   // Removes a checkpoint from the index, or a segment and all earlier ones. Returns false if `name`
   // is not in the index.
   bool discard_damaged_file(const std::string& name);
@@ -74,6 +86,7 @@ class DataDirectory {
   // Indexes the entries before `end` and advances log_end_. Stops with kCorruption at invalid data.
   Status scan_segment(LogOffset end);
   Status start_segment();
+  [[nodiscard]] std::optional<LogRetention> get_retention() const;
   void index_entry(const LogEntry& entry, EntryLocation location);
   void advance_log_end(LogOffset end);
 
@@ -83,6 +96,8 @@ class DataDirectory {
   std::set<PartitionId> counted_partitions_;
   std::set<PartitionId> uncounted_copies_;
   Epoch closing_epoch_;
+  std::optional<Epoch> retained_epoch_;
+  Epoch removed_epoch_;
 
   WatermarkFile watermark_file_;
   WatermarkState watermark_state_ = WatermarkState::kAbsent;

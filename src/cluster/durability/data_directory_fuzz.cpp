@@ -16,6 +16,10 @@ T read_small_fields(Decoder& input) {
   T value{};
   if constexpr (FixedWidthValue<T>) {
     value = static_cast<T>(input.read<std::uint8_t>());
+  } else if constexpr (requires { value.has_value(); }) {
+    if (input.read<std::uint8_t>() % 2 == 1) {
+      value = read_small_fields<typename T::value_type>(input);
+    }
   } else if constexpr (!std::is_same_v<T, TrailingBytes>) {
     boost::pfr::for_each_field(
         value, [&]<typename Field>(Field& field) { field = read_small_fields<Field>(input); });

@@ -59,7 +59,8 @@ struct SyncWatermark {
   Epoch watermark;
   Epoch durable;
   std::vector<Epoch> restart_epochs;
-  Epoch closing_epoch;  // A node without partitions reports it as closed.
+  Epoch closing_epoch;           // A node without partitions reports it as closed.
+  bool is_disk_counted = false;  // The group's durable epochs wait for this disk.
 };
 
 // Control to log lane: the partitions that its reports describe. Until the first one there are
@@ -83,15 +84,17 @@ struct DiskReport {
   std::vector<PartitionId> counted_copies;  // The incoming partitions that the report includes.
   std::uint64_t backlog_limit = 0;          // See LogRateMeter for both.
   std::uint64_t peak_backlog_limit = 0;
+  std::optional<std::uint64_t> log_allowance;  // See CheckpointScheduler.
 
   friend bool operator==(const DiskReport&, const DiskReport&) = default;
 };
 
 // Facts about a LogEntry that are not stored.
 struct EntryAttributes {
-  Term closed_term;  // The term of the record that closes LogEntry::closed_epoch.
+  LogPosition close_position;  // Of the record that closes LogEntry::closed_epoch.
   bool has_state_records = false;
   bool needs_compression = true;
+  std::uint64_t data_bytes = 0;  // The estimated size of the partition's next checkpoint.
 };
 
 // Worker to log lane.
@@ -99,6 +102,15 @@ struct AppendEntry {
   static constexpr MessageType kType = make_durability_type(18);
   EntryAttributes attributes;
   LogEntry entry;
+};
+
+// Worker to log lane: the process exits, so no entry waits for a batch. The lane returns the
+// message once its files restore `image` up to `last_lsn`, for which it may need a checkpoint.
+struct FlushLog {
+  static constexpr MessageType kType = make_durability_type(42);
+  PartitionId partition;
+  ImageId image;
+  Lsn last_lsn = 0;
 };
 
 // Log lane to worker, for the last entry of each partition in a batch.
@@ -130,9 +142,14 @@ struct RequireProgress {
   double fraction = 0;
   bool is_log_delayed = false;  // Progress beyond `fraction` is then slower.
   bool is_urgent = false;       // The checkpoint must not wait for the disks of the witnesses.
-  // Below this fraction, checkpoint_max_bytes_per_second is multiplied by `rate_factor`.
-  double overdue_fraction = 0;
-  double rate_factor = 1;
+  double rate_factor = 1;       // It multiplies checkpoint_max_bytes_per_second.
+};
+
+// Checkpoint lane to log lane: more bytes of a checkpoint were written or read back.
+struct CheckpointProgress {
+  static constexpr MessageType kType = make_durability_type(36);
+  PartitionId partition;
+  std::uint64_t byte_count = 0;
 };
 
 // Worker to log lane.
@@ -178,6 +195,11 @@ struct CancelDiskWork {
 struct RemoveFiles {
   static constexpr MessageType kType = make_durability_type(28);
   std::vector<std::string> names;
+};
+
+// The answer to a RemoveFiles of the log lane.
+struct FilesRemoved {
+  static constexpr MessageType kType = make_durability_type(37);
 };
 
 // Log lane to a checkpoint lane. One is outstanding at a time.

@@ -36,6 +36,29 @@ TEST(EntryCompressionTest, RecordsSurviveAtEverySizeAndPeriodAroundTheLibrarysTh
   }
 }
 
+TEST(EntryCompressionTest, CompressorFollowsTheKindOfRecords) {
+  std::mt19937 random(1);
+  EntryCompressor compressor;
+  for (const bool is_text : {false, true, false}) {
+    LogEntry entry;
+    for (int count = 0; count < 40; ++count) {
+      Buffer records;
+      for (std::uint64_t index = 0; index < 100; ++index) {
+        std::string payload = encode_to_string(index, std::uint64_t{random() % 1000});
+        for (int word = 0; is_text && word < 10; ++word) {
+          payload += random() % 2 == 0 ? "a prepaid subscriber " : "without any credit ";
+        }
+        append_log_record(records, {RecordType::kFirstStateRecord, {Term{1}, 0}, payload});
+      }
+      entry = compressor.compress_records({.records = {records.get_view()}});
+      Buffer storage;
+      ASSERT_TRUE(*decompress_records(entry, storage) == records.get_view());
+    }
+    EXPECT_NE(entry.uncompressed_bytes, 0);
+    EXPECT_EQ((entry.uncompressed_bytes & kRecordDeltaFlag) == 0, is_text);
+  }
+}
+
 TEST(EntryCompressionTest, RejectsAWrongUncompressedSize) {
   Buffer block;
   LogEntry entry = compress_entry({.records = {std::string(1000, 'r')}}, block);

@@ -1,7 +1,5 @@
 #include "cluster/durability/entry_encoder.h"
 
-#include "cluster/durability/entry_compression.h"
-
 namespace tessdb {
 
 // The close of an epoch makes a worker encode the buffered records of all its partitions at once.
@@ -15,17 +13,17 @@ void EntryEncoder::set_partition_count(std::size_t partition_count) {
 
 void EntryEncoder::encode_records(const SharedRecords& shared_records, const ReplicatedState* state,
                                   AppendEntry& request) {
-  for (Buffer* buffer : {&concatenated_records_, &trimmed_records_}) {
-    buffer->clear_and_shrink(4 * settings_.log_entry_bytes);
-  }
-  ByteView records = shared_records.concatenate_records(concatenated_records_);
-  if (state != nullptr) {
-    records = state->trim_disk_records(records, trimmed_records_);
-  }
+  records_.clear_and_shrink(4 * settings_.log_entry_bytes);
+  records_.reserve(shared_records.size());
+  shared_records.visit_runs([&](ByteView run) {
+    state != nullptr ? state->trim_disk_records(run, records_) : records_.append(run);
+  });
+  const ByteView records = records_.get_view();
   request.entry.records = {records};
-  if (compressed_bytes_ + records.size() <= settings_.worker_compression_bytes) {
-    compressed_bytes_ += records.size();
-    request.entry = compress_entry(request.entry, compressed_records_);
+  const std::size_t cost = compressor_.estimate_cost(records.size());
+  if (compressed_bytes_ + cost <= settings_.worker_compression_bytes) {
+    compressed_bytes_ += cost;
+    request.entry = compressor_.compress_records(request.entry);
     request.attributes.needs_compression = false;
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/durability/disk_messages.h"
+#include "cluster/durability/entry_compression.h"
 #include "cluster/durability/shared_records.h"
 #include "engine/partition/replicated_state.h"
 
@@ -31,13 +32,13 @@ class EntryEncoder {
  private:
   const DurabilitySettings& settings_;
   std::size_t entry_bytes_ = settings_.log_entry_bytes;
-  std::size_t compressed_bytes_ = 0;  // Since reset_budget.
+  std::size_t compressed_bytes_ =
+      0;  // Since reset_budget, weighted by EntryCompressor::estimate_cost.
   std::size_t partition_count_ = 0;
   Epoch closed_epoch_;                      // The highest of any entry.
   std::size_t closed_partition_count_ = 0;  // Of those that have closed `closed_epoch_`.
-  Buffer concatenated_records_;
-  Buffer trimmed_records_;
-  Buffer compressed_records_;
+  Buffer records_;                          // Of the last entry, before their compression.
+  EntryCompressor compressor_;
 };
 
 }  // namespace tessdb

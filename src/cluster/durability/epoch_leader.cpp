@@ -3,17 +3,44 @@
 #include <algorithm>
 
 namespace tessdb {
+namespace {
 
-EpochLeader::EpochLeader(const View& view, Duration disk_timeout)
+constexpr int kMaxBackoffFactor = 8;  // Of disk_timeout.
+
+// Returns true if a disk that has closed `closed` delays the durable epoch much more than a peer's
+// that has closed `peer_closed`. Two overloaded disks take turns to be ahead.
+bool is_far_behind(Epoch closed, Epoch peer_closed, Epoch announced,
+                   const DurabilitySettings& settings) {
+  constexpr std::uint64_t kMinLagEpochCount = 3;
+  if (closed.generation != announced.generation || closed >= peer_closed) {
+    return false;
+  }
+  return peer_closed.number - closed.number >
+         std::max({kMinLagEpochCount,
+                   static_cast<std::uint64_t>(settings.disk_timeout / 8 / settings.epoch_interval),
+                   2 * (announced.number - std::min(announced, peer_closed).number)});
+}
+
+// A process that has restarted may be unable to avert a recovery. A suspended one has every commit
+// that its witnesses lack, and the silence of their group is counted separately.
+bool can_avert_recovery(const GroupView& group, Member process) {
+  return (contains_member(group.live, process) && !group.is_promoting) ||
+         (group.get_suspension_term(process) != Term{} && !group.is_witnessed_by_arbitrator() &&
+          !group.is_offline() &&
+          std::ranges::none_of(group.former_witnesses, std::ranges::empty, &WitnessSet::members));
+}
+
+}  // namespace
+
+EpochLeader::EpochLeader(const View& view, const DurabilitySettings& settings)
     : view_(view),
-      disk_timeout_(disk_timeout),
+      settings_(settings),
       nodes_(view.topology.get_node_count() + 1),
       silent_epoch_counts_(view.groups.size()) {}
 
 void EpochLeader::record_report(Member sender, EpochReport report) {
   const GroupView& group = view_.get_group(sender.node);
-  // A process that has restarted, or is still being promoted, may be unable to avert a recovery.
-  if (contains_member(group.live, sender) && !group.is_promoting) {
+  if (can_avert_recovery(group, sender)) {
     silent_epoch_counts_[view_.topology.get_group(sender.node).value] = 0;
   }
   // A later term may have live replicas that this leader does not know and would not wait for.
@@ -29,7 +56,7 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
   EpochAnnouncement next{view_.number, Epoch{generation, previous.announced.number + 1},
                          previous.watermark, previous.durable, previous.stop_phase};
   for (std::size_t node = 1; node < nodes_.size(); ++node) {
-    update_disk_health({static_cast<std::uint16_t>(node)}, next.announced, now);
+    update_disk_health({static_cast<std::uint16_t>(node)}, previous, next.announced, now);
   }
   // Until a disk has synced an epoch of this generation, it reports epochs that may be lost.
   if (const auto watermark = find_watermark(next.announced, next.watermark);
@@ -59,16 +86,18 @@ bool EpochLeader::are_live_replicas_fenced() const {
 }
 
 // Lag is measured against the node's peers, so an overload of all disks fails no node.
-void EpochLeader::update_disk_health(NodeId node, Epoch announced, TimePoint now) {
+bool EpochLeader::detect_disk_lag(NodeId node, Epoch announced, TimePoint now) {
   NodeProgress& progress = nodes_[node.value];
-  const std::vector<Member>& live = view_.get_group(node).live;
-  const bool is_live = contains_member(live, {node, progress.incarnation});
-  if (!is_live || progress.lag_target <= progress.report.closed) {
-    progress.lag_target.reset();
-  }
+  const GroupView& group = view_.get_group(node);
+  const bool is_live = contains_member(group.live, {node, progress.incarnation});
   Epoch group_closed;
-  for (const Member& peer : live) {
+  for (const Member& peer : group.live) {
     group_closed = std::max(group_closed, get_report(peer).closed);
+  }
+  const bool is_behind =
+      is_live && is_far_behind(progress.report.closed, group_closed, announced, settings_);
+  if (!is_live || (progress.lag_target <= progress.report.closed && !is_behind)) {
+    progress.lag_target.reset();
   }
   if (is_live && !progress.lag_target && group_closed.generation == view_.get_generation()) {
     progress.lag_target = group_closed;
@@ -77,10 +106,39 @@ void EpochLeader::update_disk_health(NodeId node, Epoch announced, TimePoint now
   if (progress.lag_target >= group_closed) {
     progress.lag_start_time = now;
   }
-  if (progress.report.has_disk_failure ||
-      (progress.lag_target && now - progress.lag_start_time > disk_timeout_)) {
-    progress.unhealthy_since = progress.unhealthy_since.value_or(announced);
-  } else {
+  return (progress.lag_target && now - progress.lag_start_time > settings_.disk_timeout) ||
+         (is_behind && find_member(group.bad_disks, node) != nullptr);
+}
+
+void EpochLeader::update_disk_health(NodeId node, const EpochAnnouncement& previous,
+                                     Epoch announced, TimePoint now) {
+  NodeProgress& progress = nodes_[node.value];
+  const GroupView& group = view_.get_group(node);
+  const auto has_other_working_disk = [&] {
+    return std::ranges::any_of(group.live, [&](Member peer) {
+      return peer.node != node && is_durable_replica(peer, previous.watermark);
+    });
+  };
+  // A new leader keeps an exclusion until the whole group has reported.
+  const auto is_unknown = [&](Member member) { return get_report(member).announced == Epoch{}; };
+  const bool is_inherited = find_member(group.bad_disks, node) != nullptr &&
+                            std::ranges::count(previous.unhealthy_disks, node) > 0 &&
+                            std::ranges::any_of(group.live, is_unknown);
+  if (detect_disk_lag(node, announced, now) || progress.report.has_disk_failure || is_inherited) {
+    if (!progress.unhealthy_since) {
+      const Duration max_backoff = kMaxBackoffFactor * settings_.disk_timeout;
+      const bool is_repeated =
+          progress.fault_end_time && now - *progress.fault_end_time < 2 * max_backoff;
+      progress.backoff = is_repeated
+                             ? std::clamp(2 * progress.backoff, settings_.disk_timeout, max_backoff)
+                             : Duration{};
+      progress.unhealthy_since = announced;
+    }
+    progress.fault_end_time = now;
+  } else if (progress.unhealthy_since &&
+             (now >= progress.fault_end_time.value() + progress.backoff ||
+              !contains_member(group.bad_disks, {node, progress.incarnation}) ||
+              !has_other_working_disk())) {
     progress.unhealthy_since.reset();
   }
 }
@@ -117,7 +175,7 @@ std::optional<Epoch> EpochLeader::find_watermark(Epoch announced, Epoch watermar
     for (const Member& member : group.list_counted_disks()) {
       const EpochReport& report = get_report(member);
       if (!can_skip_disk(member, watermark)) {
-        candidate = std::min(candidate, report.closed);
+        candidate = std::min({candidate, report.closed, report.witnessed.value_or(candidate)});
       }
       for (const EpochRange& range : report.disk.restorable) {
         last_restorable = std::max(last_restorable, range.last);

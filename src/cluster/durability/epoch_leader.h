@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "cluster/durability/epoch_messages.h"
-#include "common/time.h"
+#include "common/settings/durability.h"
 
 namespace tessdb {
 
@@ -12,8 +12,8 @@ namespace tessdb {
 class EpochLeader {
  public:
   // `view` is the node's current view. It outlives this object, and handle_view_change follows each
-  // change of it.
-  EpochLeader(const View& view, Duration disk_timeout);
+  // change of it. `settings` outlives it too.
+  EpochLeader(const View& view, const DurabilitySettings& settings);
 
   void handle_view_change() {
     stop_epoch_.reset();
@@ -32,17 +32,24 @@ class EpochLeader {
   struct NodeProgress {
     Incarnation incarnation;  // Of the report; 0 without one.
     EpochReport report;
-    // A peer had synced `lag_target` at `lag_start_time`, and this node has not synced it yet.
+    // A peer had synced `lag_target` at `lag_start_time`. Since then this node has not synced it,
+    // or has stayed far behind.
     std::optional<Epoch> lag_target;
     TimePoint lag_start_time;
     std::optional<Epoch> unhealthy_since;  // The first announcement that lists the disk.
+    // A disk that fails again soon after `fault_end_time` stays listed for a growing `backoff`.
+    std::optional<TimePoint> fault_end_time;
+    Duration backoff{};
   };
 
   // Returns an empty report if `member` has sent none.
   [[nodiscard]] const EpochReport& get_report(Member member) const;
   [[nodiscard]] bool are_live_replicas_fenced() const;
 
-  void update_disk_health(NodeId node, Epoch announced, TimePoint now);
+  // Returns true if the disk of `node` has been behind a peer's for too long.
+  bool detect_disk_lag(NodeId node, Epoch announced, TimePoint now);
+  void update_disk_health(NodeId node, const EpochAnnouncement& previous, Epoch announced,
+                          TimePoint now);
   // Returns true if the live replica `member` counts for P2 at `watermark`.
   [[nodiscard]] bool is_durable_replica(Member member, Epoch watermark) const;
   [[nodiscard]] bool can_skip_disk(Member member, Epoch watermark) const;
@@ -55,7 +62,7 @@ class EpochLeader {
   void advance_stop_phase(EpochAnnouncement& announcement);
 
   const View& view_;
-  Duration disk_timeout_;
+  const DurabilitySettings& settings_;
   std::vector<NodeProgress> nodes_;  // Indexed by NodeId. Element 0 stays empty.
   // Indexed by GroupId: the announcements since a replica with the group's whole log reported.
   // Empty until this leader has received such a report or made an announcement.

@@ -29,7 +29,8 @@ class EpochLeaderTest : public testing::Test {
   }
 
   View view_ = make_test_view(2);
-  EpochLeader leader_{view_, 1s};
+  DurabilitySettings settings_{.disk_timeout = 1s};
+  EpochLeader leader_{view_, settings_};
   EpochAnnouncement known_{.announced = {1, 20}};
   TimePoint now_;
 };
@@ -91,7 +92,7 @@ TEST_F(EpochLeaderTest, GroupStaysSilentUntilAReplicaWithItsLogReports) {
   view_.groups[0].live = {restarted};
   view_.groups[0].is_promoting = true;
   EXPECT_EQ(find_silent_group(), GroupId{0});
-  EXPECT_EQ(EpochLeader(view_, 1s).make_announcement(known_, now_).silent_group, GroupId{0});
+  EXPECT_EQ(EpochLeader(view_, settings_).make_announcement(known_, now_).silent_group, GroupId{0});
   view_.groups[0].is_promoting = false;
   EXPECT_EQ(find_silent_group(), std::nullopt);
 }
@@ -101,7 +102,7 @@ TEST_F(EpochLeaderTest, NextLeaderKnowsThatWitnessesHoldTheLogOfASilentGroup) {
   view_.groups[0].witness_term = {1};
   send_reports({1}, make_report(7, 0));
   announce_epoch();
-  EpochLeader next_leader(view_, 1s);
+  EpochLeader next_leader(view_, settings_);
   for (int count = 0; count < 2 * kMaxSilentEpochCount; ++count) {
     next_leader.record_report({{3}, {3}}, make_report(7, 0));
     known_ = next_leader.make_announcement(known_, now_);

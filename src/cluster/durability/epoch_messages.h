@@ -5,10 +5,13 @@
 
 #include "cluster/durability/disk_summary.h"
 #include "protocol/frame.h"
+#include "protocol/subscription_summary.h"
 
 namespace tessdb {
 
-// The progress of a clean stop. It only advances, until a new generation resets it.
+// The progress of a clean stop. It only advances, until a new generation resets it. A stop that is
+// not complete also ends if the leader becomes a process that was not listed before, because that
+// is how the cluster starts after a stop that has not reached every node.
 enum class StopPhase : std::uint8_t {
   kRunning,
   kRefusingWrites,
@@ -50,7 +53,8 @@ struct EpochAnnouncement {
   std::vector<std::pair<GroupId, Term>> covered_groups;
   std::vector<SlowGroup> slow_groups;
   std::int64_t interval_nanoseconds = 0;  // The leader's durability.epoch_interval.
-  bool pauses_writes = false;             // See EpochReport::requests_write_pause.
+  ViewNumber stop_view;                   // The last view in which `stop_phase` is known to apply.
+  SubscriptionSummary subscriptions;
 };
 
 // Data node to leader.
@@ -59,15 +63,17 @@ struct EpochReport {
   static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 1);
   Term term;  // Of the sender's group, in the sender's view.
   Epoch announced;
-  Epoch closed;            // Closed and synced in every partition of the sender.
+  Epoch closed;  // Closed and synced in every partition of the sender.
+  // While its group has witnesses: the lowest WitnessProgress::witnessed_epoch.
+  std::optional<Epoch> witnessed;
   Epoch last_write_epoch;  // The first epoch that a partition closed after the last write.
   DiskSummary disk;
   bool has_disk_failure = false;
   StopPhase stop_phase = StopPhase::kRunning;
   bool is_fenced = false;           // No worker of the sender acknowledges any more commits.
   std::uint64_t backlog_limit = 0;  // See LogRateMeter.
-  // The sender exits, after which no epoch can close. So the last commits must be durable first.
-  bool requests_write_pause = false;
+  ViewNumber stop_view;
+  SubscriptionSummary subscriptions;
 
   friend bool operator==(const EpochReport&, const EpochReport&) = default;
 };
@@ -79,12 +85,20 @@ struct WatermarkConfirmation {
   Epoch watermark;
 };
 
-// Control to worker, before an EpochUpdate: the bytes of records after `closed` above which the
-// worker refuses writes, or 0 for no limit.
+// Data node to its peers, in each epoch in which its checkpoints limit the log of the group.
+struct LogAllowance {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 10);
+  Epoch announced;
+  std::optional<std::uint64_t> byte_count;  // For each epoch. Without it, the limit ends.
+};
+
+// Control to worker, before an EpochUpdate.
 struct SetLogLimit {
   static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 8);
   Epoch closed;
+  // The bytes of records after `closed` above which the worker refuses writes, or 0 for no limit.
   std::uint64_t byte_count = 0;
+  std::optional<std::uint64_t> epoch_bytes;  // The worker's share of the lowest LogAllowance.
 
   friend bool operator==(const SetLogLimit&, const SetLogLimit&) = default;
 };

@@ -38,8 +38,9 @@ struct LogEntry {
   std::uint32_t generation = 0;
   Lsn first_lsn = 0;
   Lsn last_lsn = 0;
-  Epoch closed_epoch;                    // The last epoch that `records` close, or Epoch{}.
-  std::uint32_t uncompressed_bytes = 0;  // If not 0, `records` is an LZ4 block.
+  Epoch closed_epoch;  // The last epoch that `records` close, or Epoch{}.
+  // If not 0, `records` is an LZ4 block, or record deltas if it includes kRecordDeltaFlag.
+  std::uint32_t uncompressed_bytes = 0;
   TrailingBytes records;
 };
 
@@ -73,6 +74,28 @@ struct WatermarkRecord {
   Epoch watermark;
   Term covered_term;  // See DiskSummary.
   LogOffset log_end;  // The log was synced at least up to here.
+  // The last RetainLog::subscription_epoch. It applies after a restart, until the cluster tells
+  // one.
+  std::optional<Epoch> subscription_epoch{};
+};
+
+// Files before format 5, and those without subscriptions, lack the last field.
+template <>
+struct Codec<WatermarkRecord> {
+  static void write(Buffer& output, const WatermarkRecord& record) {
+    encode(output, record.sequence, record.cluster_id, record.node, record.watermark,
+           record.covered_term, record.log_end);
+    if (record.subscription_epoch) {
+      encode(output, *record.subscription_epoch);
+    }
+  }
+  static void read(Decoder& input, WatermarkRecord& record) {
+    input.read_into(record.sequence, record.cluster_id, record.node, record.watermark,
+                    record.covered_term, record.log_end);
+    if (!input.get_remainder().empty()) {
+      record.subscription_epoch = input.read<Epoch>();
+    }
+  }
 };
 
 inline constexpr const char* kWatermarkFileName = "watermark";
@@ -92,13 +115,12 @@ std::string encode_file_header(const Header& header,
   return encode_to_string(Header::kMagic, format_version, header);
 }
 
-// Returns kFailedPrecondition for an intact header of a later format version. Headers are the same
-// in all earlier ones; `format_version` receives the version of the file's other contents.
+// Decodes the `payload` of the chunk at `offset` of `reader`. Returns kFailedPrecondition for an
+// intact header of a later format version. `format_version` receives the version of the file.
 template <typename Header>
-Result<Header> read_file_header(ChunkReader& reader, std::uint64_t offset = 0,
-                                std::uint32_t* format_version = nullptr) {
-  TESSDB_ASSIGN_OR_RETURN(chunk, reader.read_chunk(offset));
-  Decoder decoder(chunk.payload);
+Result<Header> decode_file_header(const ChunkReader& reader, std::uint64_t offset, ByteView payload,
+                                  std::uint32_t* format_version = nullptr) {
+  Decoder decoder(payload);
   const bool has_magic = decoder.read<ByteView>() == Header::kMagic;
   const auto version = decoder.read<std::uint32_t>();
   if (has_magic) {
@@ -113,6 +135,14 @@ Result<Header> read_file_header(ChunkReader& reader, std::uint64_t offset = 0,
                       offset, Header::kMagic);
   }
   return header;
+}
+
+// For headers that are the same in all format versions.
+template <typename Header>
+Result<Header> read_file_header(ChunkReader& reader, std::uint64_t offset = 0,
+                                std::uint32_t* format_version = nullptr) {
+  TESSDB_ASSIGN_OR_RETURN(chunk, reader.read_chunk(offset));
+  return decode_file_header<Header>(reader, offset, chunk.payload, format_version);
 }
 
 }  // namespace tessdb

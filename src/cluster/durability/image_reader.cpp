@@ -11,7 +11,7 @@ ImageReader::ImageReader(FileSystem& files, PartitionId partition, RestorePlan p
       plan_(std::move(plan)),
       read_bytes_(read_bytes),
       upgrader_(upgrader),
-      position_(plan_.checkpoint ? plan_.checkpoint->start : LogPosition{}) {}
+      position_(plan_.checkpoint ? plan_.checkpoint->start : plan_.start) {}
 
 Result<ImageData> ImageReader::read_next() {
   if (plan_.checkpoint) {
@@ -66,9 +66,11 @@ Result<ByteView> ImageReader::read_entry(LogExtent& extent) {
       std::min(read_bytes_, location.next_offset - location.offset);
   TESSDB_ASSIGN_OR_RETURN(located, segment_reader_->read_entry(location.offset, read_ahead_bytes));
   location.offset = located.location.next_offset;
-  if (located.entry.partition != partition_ || located.entry.image != plan_.image) {
+  if (located.entry.partition != partition_ || located.entry.image != plan_.image ||
+      located.entry.last_lsn <= position_.lsn) {
     return ByteView();
   }
+  entry_location_ = located.location;
   TESSDB_ASSIGN_OR_RETURN(records, decompress_records(located.entry, records_));
   return select_records(restore_lsns(records, located.entry.first_lsn, records_), extent.last_lsn);
 }

@@ -28,6 +28,8 @@ class ImageReader {
   }
   // Returns the position of the last record that the data read so far includes.
   [[nodiscard]] LogPosition get_position() const { return position_; }
+  // Returns the location of the entry that the last records came from.
+  [[nodiscard]] EntryLocation get_entry_location() const { return entry_location_; }
 
  private:
   Result<std::optional<ByteView>> read_piece(const CheckpointHeader& checkpoint);
@@ -48,6 +50,7 @@ class ImageReader {
   Buffer records_;
   std::size_t extent_index_ = 0;
   LogPosition position_;
+  EntryLocation entry_location_;
   bool has_reached_stop_epoch_ = false;
 };
 

@@ -3,10 +3,36 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/durability/damage_report.h"
-#include "cluster/durability/entry_compression.h"
 
 namespace tessdb {
 namespace {
+
+// After a batch that took this many epochs, the lane waits for the watermark that covers it. An
+// older one would cost a whole cycle of two slow syncs.
+constexpr int kMinSlowBatchEpochCount = 8;
+constexpr int kWatermarkWaitEpochCount = 4;
+
+// Returns the earliest epoch that the files must still restore. A failback without a copy needs
+// that of the standby, unless it lags so far that its checkpoints would fill the disk.
+Epoch get_release_epoch(Epoch durable, const RetainLog& retention) {
+  constexpr std::uint64_t kMaxRestorableLagEpochs = 250;
+  const Epoch retained = std::min(durable, retention.epoch.value_or(durable));
+  return retained.generation == durable.generation &&
+                 durable.number - retained.number <= kMaxRestorableLagEpochs
+             ? retained
+             : durable;
+}
+
+// Such a consumer delays the removal of checkpoints, for which no write may wait.
+bool is_consumer_lagging(Epoch durable, const RetainLog& retention) {
+  constexpr std::uint64_t kMaxNormalLagEpochs = 10;
+  const Epoch retained = retention.epoch.value_or(durable);
+  return Epoch{retained.generation, retained.number + kMaxNormalLagEpochs} < durable;
+}
+
+std::optional<Epoch> find_earlier_epoch(std::optional<Epoch> first, std::optional<Epoch> second) {
+  return first && second ? std::min(first, second) : std::max(first, second);
+}
 
 // Unlike encode_to_string, it copies the records only once.
 std::string encode_entry(LogEntry entry) {
@@ -33,10 +59,15 @@ LogActor::LogActor(const ActorContext& context, FileSystem& files)
 void LogActor::handle_message(const Message& message, TimePoint now) {
   dispatch_message<AppendEntry>(message,
                                 [&](const AppendEntry& request) { queue_entry(request, now); });
+  dispatch_message<FlushLog>(message,
+                             [&](const FlushLog& flush) { flush_requests_.push_back(flush); });
   dispatch_message<SyncWatermark>(
       message, [&](SyncWatermark& request) { pending_watermark_ = std::move(request); });
   dispatch_message<CheckpointEnded>(
       message, [&](const CheckpointEnded& ended) { ended_checkpoints_.push_back(ended); });
+  dispatch_message<CheckpointProgress>(
+      message, [&](const auto& progress) { scheduler_.record_progress(progress, now); });
+  dispatch_message<FilesRemoved>(message, [&](const auto&) { scheduler_.record_removal_end(); });
   dispatch_message<PlanRestore>(message, [&](PlanRestore& request) {
     workers_.record_worker(request.partition, message.sender);
     queue_restore(std::move(request));
@@ -45,12 +76,18 @@ void LogActor::handle_message(const Message& message, TimePoint now) {
       message, [&](FileVerified& result) { scrubber_.record_result(std::move(result)); });
   dispatch_message<SetStoredPartitions>(
       message, [&](SetStoredPartitions& request) { stored_partitions_ = std::move(request); });
+  dispatch_message<PlanLogRead>(message,
+                                [&](PlanLogRead& read) { log_reads_.push_back(std::move(read)); });
+  dispatch_message<RetainLog>(message, [&](const RetainLog& request) { retention_ = request; });
 }
 
 TimePoint LogActor::poll(TimePoint now) {
   if (const std::optional<SyncedBatch> batch = std::exchange(unmeasured_batch_, {})) {
     rate_meter_.record_batch(batch->record_bytes, batch->start_time, now);
     rate_meter_.record_write(batch->written_bytes, batch->start_time, now);
+    if (now - batch->start_time > kMinSlowBatchEpochCount * settings_.epoch_interval) {
+      watermark_deadline_ = now + kWatermarkWaitEpochCount * settings_.epoch_interval;
+    }
     // Frames leave when poll returns, and the next batch may take long.
     if (rate_meter_.get_backlog_limit(now) != last_report_.backlog_limit) {
       send_report(now);
@@ -62,31 +99,38 @@ TimePoint LogActor::poll(TimePoint now) {
   }
   if (directory_) {
     answer_worker_requests(now);
+    plan_log_reads(now);
     scrubber_.poll(*directory_, now);
+  }
+  if (!retry_time_) {
+    scheduler_.poll(*directory_, now);
   }
   send_report(now);
   if (retry_time_) {
     return *retry_time_;
   }
-  scheduler_.poll(*directory_, now);
-  return unmeasured_batch_ ? now : std::max(now, get_batch_deadline());
+  if (now < watermark_deadline_) {
+    return watermark_deadline_;
+  }
+  // Without epochs, nothing else would drive the checkpoint that a flush waits for.
+  const TimePoint flush_time = flush_requests_.empty() ? kNever : now + settings_.epoch_interval;
+  return unmeasured_batch_ ? now : std::max(now, std::min(get_batch_deadline(), flush_time));
 }
 
 void LogActor::queue_entry(const AppendEntry& request, TimePoint now) {
   const LogEntry& entry = request.entry;
-  pending_entries_.push_back({entry.partition, entry.records.bytes.size(), now,
-                              encode_entry(request.attributes.needs_compression
-                                               ? compress_entry(entry, compressed_records_)
-                                               : entry)});
+  pending_entries_.push_back(
+      {entry.partition, entry.records.bytes.size(), now,
+       encode_entry(request.attributes.needs_compression ? compressor_.compress_records(entry)
+                                                         : entry),
+       request.attributes.close_position});
   pending_bytes_ += entry.records.bytes.size();
   PartitionInput& input = inputs_[entry.partition];
-  if (request.attributes.has_state_records) {
-    input.has_unclosed_writes = true;
-    scheduler_.record_write(entry.partition);
-  }
+  input.has_unclosed_writes |= request.attributes.has_state_records;
+  scheduler_.record_entry(entry.partition, request.attributes);
   if (entry.closed_epoch != Epoch{}) {
     input.closed_epoch = entry.closed_epoch;
-    first_closed_epochs_.try_emplace(request.attributes.closed_term, entry.closed_epoch);
+    first_closed_epochs_.try_emplace(request.attributes.close_position.term, entry.closed_epoch);
     if (std::exchange(input.has_unclosed_writes, false)) {
       last_write_epoch_ = std::max(last_write_epoch_, entry.closed_epoch);
     }
@@ -112,6 +156,7 @@ void LogActor::queue_restore(PlanRestore request) {
     return entry.partition == request.partition;
   });
   inputs_[request.partition].closed_epoch = {};
+  recent_entries_.remove_partition(request.partition);
   restore_requests_.push_back(std::move(request));
 }
 
@@ -120,7 +165,7 @@ void LogActor::answer_worker_requests(TimePoint now) {
     if (ended.checkpoint) {
       directory_->get_images(ended.partition).add_checkpoint(*ended.checkpoint);
     }
-    scheduler_.record_end(ended.partition, ended.checkpoint.has_value(), *directory_, now);
+    scheduler_.record_end(ended.partition, ended.checkpoint.has_value(), now);
   }
   for (const PlanRestore& request : std::exchange(restore_requests_, {})) {
     PartitionImages& images = directory_->get_images(request.partition);
@@ -134,6 +179,29 @@ void LogActor::answer_worker_requests(TimePoint now) {
     workers_.send(RestorePlanned{request.partition, request.restore_id, plan.get_status(),
                                  plan.is_ok() ? *plan : RestorePlan{}});
   }
+  std::erase_if(flush_requests_, [&](const FlushLog& flush) {
+    const bool is_saved =
+        !retry_time_ &&
+        directory_->get_images(flush.partition).can_restore_lsn(flush.image, flush.last_lsn);
+    if (is_saved) {
+      workers_.send(flush);
+    }
+    return is_saved;
+  });
+}
+
+void LogActor::plan_log_reads(TimePoint now) {
+  for (PlanLogRead& read : std::exchange(log_reads_, {})) {
+    const PartitionId partition = read.request.partition;
+    if (const auto reply =
+            recent_entries_.answer_read(read, directory_->get_images(partition), now)) {
+      send_log_reply(context_, read.consumer, *reply);
+      continue;
+    }
+    context_.transport.send(
+        {context_.self.node, get_checkpoint_lane(context_.get_worker_count(), partition)},
+        plan_log_read(std::move(read), directory_->get_images(partition)));
+  }
 }
 
 Status LogActor::write_pending_data(TimePoint now) {
@@ -144,8 +212,13 @@ Status LogActor::write_pending_data(TimePoint now) {
       stored_partitions_.number) {
     directory_->set_stored_partitions(stored_partitions_.owned, stored_partitions_.incoming);
   }
-  if (pending_watermark_) {
+  if (should_await_watermark(now)) {
+    return {};
+  }
+  if (pending_watermark_ || !flush_requests_.empty()) {
     TESSDB_RETURN_IF_ERROR(scrubber_.discard_missing_files(*directory_));
+  }
+  if (pending_watermark_) {
     TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
     pending_watermark_.reset();
     // The report leaves when poll returns, so a slow batch would delay the durable epoch.
@@ -159,6 +232,19 @@ Status LogActor::write_pending_data(TimePoint now) {
   // would become the current one again, and the checkpoint would be removed as obsolete.
   const bool precedes_checkpoint = !pending_entries_.empty() && !ended_checkpoints_.empty();
   return precedes_checkpoint || now >= get_batch_deadline() ? write_batch(now) : Status();
+}
+
+bool LogActor::should_await_watermark(TimePoint now) {
+  if (now >= watermark_deadline_ || !ended_checkpoints_.empty() ||
+      (pending_watermark_ && pending_watermark_->watermark >= directory_->get_closed_epoch())) {
+    watermark_deadline_ = TimePoint::min();
+    return false;
+  }
+  // The control thread sends its next request only after this one. The summary has the watermark.
+  if (pending_watermark_) {
+    synced_request_number_ = pending_watermark_->request_number;
+  }
+  return true;
 }
 
 Status LogActor::open_directory() {
@@ -176,6 +262,9 @@ Status LogActor::write_watermark(const SyncWatermark& request) {
   for (const auto& [term, epoch] : first_closed_epochs_) {
     covered_term = epoch <= request.watermark ? term : covered_term;
   }
+  if (retention_.knows_subscriptions) {
+    directory_->set_subscription_epoch(retention_.subscription_epoch);
+  }
   TESSDB_RETURN_IF_ERROR(
       directory_->write_watermark(request.cluster_id, request.watermark, covered_term));
   std::erase_if(first_closed_epochs_,
@@ -186,14 +275,27 @@ Status LogActor::write_watermark(const SyncWatermark& request) {
 
   // Nothing is removed until the generation has a durable epoch of its own: if the recovery cannot
   // complete, damaged files may be all that is left of the group's data.
-  if (request.durable.generation > request.restart_epochs.size()) {
-    RemoveFiles removal{
-        directory_->release_obsolete_files(request.durable, request.restart_epochs)};
+  const bool can_remove_files =
+      request.durable.generation > request.restart_epochs.size() && !retention_.keeps_all_files;
+  scheduler_.set_can_limit_writes(can_remove_files && request.is_disk_counted &&
+                                  !is_consumer_lagging(request.durable, retention_));
+  const std::optional<Epoch> subscription_epoch = directory_->get_subscription_epoch();
+  const std::optional<Epoch> retained_epoch =
+      find_earlier_epoch(retention_.epoch, subscription_epoch);
+  if (can_remove_files) {
+    directory_->retain_log(retained_epoch);
+    RemoveFiles removal{directory_->release_obsolete_files(
+        get_release_epoch(request.durable, retention_), request.restart_epochs)};
     if (!removal.names.empty()) {
       context_.transport.send({context_.self.node, kFirstCheckpointLane}, removal);
+      scheduler_.record_removal_start();
     }
   }
   file_bytes_.set(static_cast<std::int64_t>(directory_->sum_file_bytes()));
+  retained_bytes_.set(retained_epoch ? static_cast<std::int64_t>(directory_->sum_retained_bytes())
+                                     : 0);
+  overflow_gauge_.set(subscription_epoch > Epoch{} &&
+                      subscription_epoch <= directory_->get_removed_epoch());
   return {};
 }
 
@@ -226,6 +328,8 @@ Status LogActor::write_batch(TimePoint now) {
   for (std::size_t count = 0; count < batch.size(); ++count) {
     synced.record_bytes += pending_entries_.front().record_bytes;
     release_entry(pending_entries_.front());
+    recent_entries_.add_entry(std::move(pending_entries_.front().encoded_entry),
+                              pending_entries_.front().close_position, now);
     pending_entries_.pop_front();
   }
   return {};
@@ -249,7 +353,7 @@ TimePoint LogActor::get_batch_deadline() const {
                             [&](PartitionId partition) { return is_awaited(partition, false); }) &&
        std::ranges::none_of(stored_partitions_.incoming,
                             [&](PartitionId partition) { return is_awaited(partition, true); })) ||
-      pending_bytes_ >= settings_.log_batch_bytes;
+      pending_bytes_ >= settings_.log_batch_bytes || !flush_requests_.empty();
   return pending_entries_.front().arrival_time + (is_due ? 0ns : settings_.epoch_interval);
 }
 
@@ -275,7 +379,8 @@ void LogActor::send_report(TimePoint now) {
                     .last_write_epoch = last_write_epoch_,
                     .has_error = retry_time_.has_value(),
                     .backlog_limit = rate_meter_.get_backlog_limit(now),
-                    .peak_backlog_limit = rate_meter_.get_peak_limit(now)};
+                    .peak_backlog_limit = rate_meter_.get_peak_limit(now),
+                    .log_allowance = retry_time_ ? std::nullopt : scheduler_.get_log_allowance()};
   if (directory_) {
     directory_->count_current_copies(durable_epoch_, highest_reported_epoch_);
     report.summary = directory_->summarize();

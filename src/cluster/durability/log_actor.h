@@ -4,8 +4,10 @@
 
 #include "cluster/durability/checkpoint_scheduler.h"
 #include "cluster/durability/disk_messages.h"
+#include "cluster/durability/entry_compression.h"
 #include "cluster/durability/file_scrubber.h"
 #include "cluster/durability/log_rate_meter.h"
+#include "cluster/durability/recent_entries.h"
 
 namespace tessdb {
 
@@ -24,6 +26,7 @@ class LogActor final : public Actor {
     std::size_t record_bytes = 0;
     TimePoint arrival_time;
     std::string encoded_entry;
+    LogPosition close_position;
   };
   struct PartitionInput {
     Epoch closed_epoch;  // Includes pending entries.
@@ -40,9 +43,11 @@ class LogActor final : public Actor {
   void release_entry(const PendingEntry& entry);
   void queue_restore(PlanRestore request);
   void answer_worker_requests(TimePoint now);
+  void plan_log_reads(TimePoint now);
 
   // Performs the disk operations that are due.
   Status write_pending_data(TimePoint now);
+  bool should_await_watermark(TimePoint now);
   Status open_directory();
   Status write_watermark(const SyncWatermark& request);
   Status write_batch(TimePoint now);
@@ -62,19 +67,24 @@ class LogActor final : public Actor {
   Epoch durable_epoch_;
   Epoch highest_reported_epoch_;  // Of DiskReport::closed_epoch.
 
-  Buffer compressed_records_;
+  EntryCompressor compressor_;
   std::deque<PendingEntry> pending_entries_;
   std::size_t pending_bytes_ = 0;
   std::map<PartitionId, PartitionInput> inputs_;
   std::optional<SyncWatermark> pending_watermark_;
   std::vector<CheckpointEnded> ended_checkpoints_;
   std::vector<PlanRestore> restore_requests_;
+  std::vector<FlushLog> flush_requests_;
+  std::vector<PlanLogRead> log_reads_;
+  RecentEntries recent_entries_{8 * kMiB * context_.get_worker_count()};
+  RetainLog retention_;
   // The first epoch closed in each term that the watermark does not cover yet.
   std::map<Term, Epoch> first_closed_epochs_;
 
-  LogRateMeter rate_meter_{settings_};
+  LogRateMeter rate_meter_{settings_, context_.get_worker_count()};
   std::optional<SyncedBatch> unmeasured_batch_;  // The next poll tells its end time.
   bool has_deferred_batch_ = false;
+  TimePoint watermark_deadline_ = TimePoint::min();  // Of the wait after a slow batch.
 
   Epoch last_write_epoch_;
   std::uint64_t synced_request_number_ = 0;
@@ -84,6 +94,10 @@ class LogActor final : public Actor {
   Metric& sync_count_;
   Metric& written_bytes_;
   Metric& file_bytes_;
+  Metric& retained_bytes_ = context_.metrics.get_gauge(
+      "retained_log_bytes", "Size of the redo log that only its consumers still need");
+  Metric& overflow_gauge_ = context_.metrics.get_gauge(
+      "subscription_log_overflow", "1 if the node has removed log that a subscription needs");
 };
 
 }  // namespace tessdb

@@ -9,7 +9,8 @@ namespace tessdb {
 // Estimates the rate at which a disk syncs log records, while that disk is slow.
 class LogRateMeter {
  public:
-  explicit LogRateMeter(const DurabilitySettings& settings) : settings_(settings) {}
+  LogRateMeter(const DurabilitySettings& settings, std::uint32_t worker_count)
+      : settings_(settings), worker_count_(worker_count) {}
 
   void record_batch(std::uint64_t byte_count, TimePoint start_time, TimePoint now) {
     const Duration duration = std::max<Duration>(now - start_time, 1us);
@@ -45,10 +46,11 @@ class LogRateMeter {
   // Returns the backlog limit of a disk that was not slow, and has now been busy with one operation
   // for `duration`. A fast disk keeps a high limit through a short stall.
   static std::uint64_t estimate_stall_limit(const DurabilitySettings& settings,
-                                            std::uint64_t peak_limit, Duration duration) {
+                                            std::uint32_t worker_count, std::uint64_t peak_limit,
+                                            Duration duration) {
     const double epoch_count = std::max(1.0, 1.0 * duration / settings.epoch_interval);
     return std::max(
-        get_initial_limit(settings, peak_limit),
+        get_initial_limit(settings, worker_count, peak_limit),
         static_cast<std::uint64_t>(static_cast<double>(peak_limit) / epoch_count / epoch_count));
   }
 
@@ -57,31 +59,34 @@ class LogRateMeter {
   [[nodiscard]] std::uint64_t get_backlog_limit(TimePoint now) const {
     const auto limit = static_cast<std::uint64_t>(static_cast<double>(bytes_per_second_) *
                                                   (settings_.max_durable_lag / 5.0s));
-    const std::uint64_t min_limit = has_slow_large_batch_
-                                        ? get_lowest_limit(settings_)
-                                        : get_initial_limit(settings_, get_peak_limit(now));
+    const std::uint64_t min_limit =
+        has_slow_large_batch_ ? get_lowest_limit(settings_)
+                              : get_initial_limit(settings_, worker_count_, get_peak_limit(now));
     return now < expiry_time_ ? std::max(limit, min_limit) : 0;
   }
 
   // The backlog shrinks only when a batch ends, so a batch is no larger than its limit.
   [[nodiscard]] std::uint64_t get_batch_limit(TimePoint now) const {
     const std::uint64_t limit = get_backlog_limit(now);
-    return limit > 0 && limit < settings_.log_batch_bytes ? limit : settings_.log_batch_bytes;
+    const std::uint64_t max_limit = worker_count_ * settings_.log_batch_bytes;
+    return limit > 0 && limit < max_limit ? limit : max_limit;
   }
 
  private:
   static std::uint64_t get_lowest_limit(const DurabilitySettings& settings) {
     return std::min<std::uint64_t>(settings.log_batch_bytes, 256 * kKiB);
   }
-  // Applies until a large batch has shown the rate.
+  // Applies until a large batch has shown the rate. Each worker gets a share of it, and one busy
+  // worker logs a tenth of log_batch_bytes in an epoch.
   static std::uint64_t get_initial_limit(const DurabilitySettings& settings,
-                                         std::uint64_t peak_limit) {
+                                         std::uint32_t worker_count, std::uint64_t peak_limit) {
     return peak_limit == 0 ? settings.log_batch_bytes
                            : std::clamp<std::uint64_t>(peak_limit, get_lowest_limit(settings),
-                                                       settings.log_batch_bytes);
+                                                       worker_count * settings.log_batch_bytes);
   }
 
   const DurabilitySettings& settings_;
+  std::uint32_t worker_count_;
   std::uint64_t bytes_per_second_ = 0;
   bool has_slow_large_batch_ = false;  // One slow sync of a few records does not show a low rate.
   TimePoint expiry_time_ = TimePoint::min();

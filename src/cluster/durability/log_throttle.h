@@ -8,7 +8,8 @@
 namespace tessdb {
 
 // Limits the records of a worker that no disk of its group has synced. An overload of the disks
-// then slows that group's writes to their rate, and the durable epoch keeps advancing.
+// then slows that group's writes to their rate, and the durable epoch keeps advancing. It also
+// applies the group's LogAllowance.
 class LogThrottle {
  public:
   void set_limit(const SetLogLimit& limit) { limit_ = limit; }
@@ -22,7 +23,13 @@ class LogThrottle {
     std::uint64_t synced = 0;
   };
 
+  Status check_unsynced_bytes(const EpochUpdate& update, std::uint64_t logged_bytes);
+  Status check_allowance(Epoch announced, std::uint64_t logged_bytes);
+
   SetLogLimit limit_;
+  Epoch allowance_epoch_;
+  // While an allowance applies: the total of logged bytes from which writes are refused.
+  std::optional<std::uint64_t> allowed_bytes_;
   std::optional<ByteTotals> overload_start_;              // When the backlog exceeded the limit.
   std::map<Epoch, std::uint64_t> logged_bytes_by_epoch_;  // At the announcement of each epoch.
 };

@@ -9,7 +9,7 @@ namespace {
 
 TEST(LogThrottleTest, LimitsFollowADiskThatWritesLessThanOneBatchEachSecond) {
   const DurabilitySettings settings;
-  LogRateMeter meter(settings);
+  LogRateMeter meter(settings, 1);
   const TimePoint start;
   meter.record_batch(kKiB, start, start + 500ms);
   EXPECT_EQ(meter.get_backlog_limit(start + 500ms), settings.log_batch_bytes);
@@ -19,6 +19,18 @@ TEST(LogThrottleTest, LimitsFollowADiskThatWritesLessThanOneBatchEachSecond) {
   meter.record_batch(kMiB, start + 1s, start + 1010ms);
   EXPECT_GT(meter.get_backlog_limit(start + 1010ms), 99 * kMiB);
   EXPECT_EQ(meter.get_batch_limit(start + 1010ms), settings.log_batch_bytes);
+}
+
+TEST(LogThrottleTest, OneSlowSyncLeavesEachWorkerABatch) {
+  const DurabilitySettings settings;
+  LogRateMeter meter(settings, 6);
+  const TimePoint start;
+  meter.record_write(4 * kMiB, start, start + 5ms);
+  EXPECT_EQ(LogRateMeter::estimate_stall_limit(settings, 6, meter.get_peak_limit(start), 1s),
+            6 * settings.log_batch_bytes);
+  meter.record_batch(kKiB, start + 5ms, start + 305ms);
+  EXPECT_EQ(meter.get_backlog_limit(start + 305ms), 6 * settings.log_batch_bytes);
+  EXPECT_EQ(meter.get_batch_limit(start + 305ms), 6 * settings.log_batch_bytes);
 }
 
 TEST(LogThrottleTest, WritesKeepAQuarterOfTheRateWhileALongBacklogShrinks) {

@@ -1,6 +1,7 @@
 #include "cluster/durability/partition_images.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace tessdb {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 // Entries at most this far apart share an extent: reading the gap costs less than a seek, and the
 // index of an idle partition does not grow with every epoch.
 constexpr std::uint64_t kMaxExtentGapBytes = 16 * kKiB;
+// A read that starts inside an extent scans the entries before its start.
+constexpr std::uint64_t kMaxExtentBytes = kMiB;
 
 // Returns the epoch at which the records of `generation` end, if a recovery ended it.
 std::optional<Epoch> find_generation_end(const std::vector<Epoch>& restart_epochs,
@@ -89,6 +92,7 @@ void PartitionImages::discard_images(Predicate predicate) {
   for (auto image = images_.begin(); image != images_.end();) {
     if (predicate(*image)) {
       discard_checkpoints(*image, [](const CheckpointHeader&) { return true; });
+      discarded_logs_.push_back(std::move(*image));
       image = images_.erase(image);
     } else {
       ++image;
@@ -105,9 +109,11 @@ void PartitionImages::add_entry(const LogEntry& entry, EntryLocation location) {
   const Lsn previous_lsn = entry.first_lsn - 1;
   if (!extents.empty() && extents.back().last_lsn == previous_lsn &&
       extents.back().location.segment == location.segment &&
-      location.offset - extents.back().location.next_offset <= kMaxExtentGapBytes) {
+      location.offset - extents.back().location.next_offset <= kMaxExtentGapBytes &&
+      location.offset - extents.back().location.offset <= kMaxExtentBytes) {
     extents.back().location.next_offset = location.next_offset;
     extents.back().last_lsn = entry.last_lsn;
+    extents.back().closed_epoch = image.closed_epoch;
     return;
   }
   // Remove the records that the entry replaces. Records before a gap are useless too.
@@ -118,7 +124,7 @@ void PartitionImages::add_entry(const LogEntry& entry, EntryLocation location) {
   if (!extents.empty()) {
     extents.back().last_lsn = previous_lsn;
   }
-  extents.push_back({location, entry.first_lsn, entry.last_lsn});
+  extents.push_back({location, entry.first_lsn, entry.last_lsn, image.closed_epoch});
 }
 
 void PartitionImages::add_checkpoint(const CheckpointHeader& checkpoint) {
@@ -173,24 +179,102 @@ Result<RestorePlan> PartitionImages::plan_continued_restore(ImageId image,
                     restart_epoch);
 }
 
+Result<RestorePlan> PartitionImages::plan_record_read(LogPosition position) const {
+  const Lsn first_lsn = get_lsn_range().first;
+  const auto starts_at_position = [&](const CheckpointHeader& checkpoint) {
+    return checkpoint.start == position;
+  };
+  if (first_lsn == 0 || first_lsn - 1 > position.lsn ||
+      (first_lsn > position.lsn && position.lsn > 0 &&
+       std::ranges::none_of(images_.back().checkpoints, starts_at_position))) {
+    return make_error(ErrorCode::kNotFound, "the log starts at LSN {}; expected at most LSN {}",
+                      first_lsn, position.lsn);
+  }
+  const std::vector<LogExtent>& extents = images_.back().extents;
+  return RestorePlan{
+      .image = images_.back().id,
+      .extents = {std::ranges::lower_bound(extents, position.lsn, {}, &LogExtent::last_lsn),
+                  extents.end()},
+      .start = {.lsn = std::max(position.lsn, first_lsn) - 1}};
+}
+
+Result<RestorePlan> PartitionImages::plan_earlier_read(LogPosition position,
+                                                       std::uint32_t first_generation) const {
+  const Image* longest = nullptr;
+  for (const std::vector<Image>* logs : {&images_, &discarded_logs_}) {
+    for (const Image& log : *logs) {
+      if (!log.extents.empty() && log.extents.front().first_lsn <= position.lsn &&
+          position.lsn < log.extents.back().last_lsn && log.generation >= first_generation &&
+          (longest == nullptr || log.closed_epoch > longest->closed_epoch)) {
+        longest = &log;
+      }
+    }
+  }
+  if (longest == nullptr) {
+    return make_error(ErrorCode::kNotFound, "the log starts at LSN {}; expected at most LSN {}",
+                      get_lsn_range().first, position.lsn);
+  }
+  const std::vector<LogExtent>& extents = longest->extents;
+  return RestorePlan{
+      .image = longest->id,
+      .extents = {std::ranges::lower_bound(extents, position.lsn, {}, &LogExtent::last_lsn),
+                  extents.end()},
+      .start = {.lsn = position.lsn - 1}};
+}
+
+Result<RestorePlan> PartitionImages::plan_recent_read(Epoch epoch) const {
+  if (!images_.empty()) {
+    const std::vector<LogExtent>& extents = images_.back().extents;
+    const auto first = std::ranges::lower_bound(extents, epoch, {}, &LogExtent::closed_epoch);
+    if (first != extents.end()) {
+      return RestorePlan{.image = images_.back().id,
+                         .extents = {first, extents.end()},
+                         .start = {.lsn = first->first_lsn - 1}};
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "the disk has closed epoch {}; expected {}",
+                    get_closed_epoch(), epoch);
+}
+
+Result<RestorePlan> PartitionImages::plan_base_read(
+    Epoch durable_epoch, const std::vector<Epoch>& restart_epochs) const {
+  if (!images_.empty()) {
+    const Image& image = images_.back();
+    const CheckpointHeader* checkpoint = image.find_checkpoint(durable_epoch);
+    if (checkpoint != nullptr && !is_epoch_lost(restart_epochs, checkpoint->epoch)) {
+      return RestorePlan{.image = image.id, .checkpoint = *checkpoint};
+    }
+    if (image.has_complete_log()) {
+      return RestorePlan{.image = image.id};
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "the disk has no checkpoint that restores epoch {}",
+                    durable_epoch);
+}
+
 void PartitionImages::discard_source(ImageId image, std::optional<CheckpointId> checkpoint) {
   if (checkpoint) {
     discard_checkpoints(*find_or_add_image(image),
                         [&](const CheckpointHeader& header) { return header.id == checkpoint; });
   } else {
     discard_images([&](const Image& candidate) { return candidate.id == image; });
+    std::erase_if(discarded_logs_, [&](const Image& log) { return log.id == image; });
   }
 }
 
 void PartitionImages::discard_segments(std::uint64_t last_segment) {
-  for (Image& image : images_) {
-    std::erase_if(image.extents,
-                  [&](const LogExtent& extent) { return extent.location.segment <= last_segment; });
+  for (std::vector<Image>* logs : {&images_, &discarded_logs_}) {
+    for (Image& log : *logs) {
+      std::erase_if(log.extents, [&](const LogExtent& extent) {
+        return extent.location.segment <= last_segment;
+      });
+    }
   }
 }
 
 void PartitionImages::discard_obsolete(Epoch durable_epoch,
-                                       const std::vector<Epoch>& restart_epochs) {
+                                       const std::vector<Epoch>& restart_epochs,
+                                       std::optional<LogRetention> retention) {
   discard_lost_checkpoints(restart_epochs);
   // Until a copy is complete, the witnesses can extend only the image that it replaces.
   const auto newest_usable = std::find_if(images_.rbegin(), images_.rend(), [](const Image& image) {
@@ -209,10 +293,27 @@ void PartitionImages::discard_obsolete(Epoch durable_epoch,
       discard_checkpoints(image, [&, base_id = base->id](const CheckpointHeader& other) {
         return other.start.lsn <= start_lsn && other.id != base_id;
       });
-      std::erase_if(image.extents,
-                    [&](const auto& extent) { return extent.last_lsn <= start_lsn; });
+      remove_extents(image, start_lsn, retention);
     }
   }
+}
+
+void PartitionImages::remove_extents(Image& image, Lsn lsn, std::optional<LogRetention> retention) {
+  const auto needed = std::ranges::find_if(image.extents, [&](const LogExtent& extent) {
+    return extent.last_lsn > lsn || (retention && extent.closed_epoch >= retention->epoch &&
+                                     extent.location.segment >= retention->first_segment);
+  });
+  if (needed != image.extents.begin()) {
+    removed_epoch_ = std::max(removed_epoch_, std::prev(needed)->closed_epoch);
+    image.extents.erase(image.extents.begin(), needed);
+  }
+}
+
+void PartitionImages::retain_discarded_logs(std::optional<LogRetention> retention) {
+  for (Image& log : discarded_logs_) {
+    remove_extents(log, std::numeric_limits<Lsn>::max(), retention);
+  }
+  std::erase_if(discarded_logs_, [](const Image& log) { return log.extents.empty(); });
 }
 
 void PartitionImages::discard_all() {
@@ -237,6 +338,29 @@ Epoch PartitionImages::get_closed_epoch() const {
   return images_.empty() ? Epoch{} : images_.back().closed_epoch;
 }
 
+bool PartitionImages::can_restore_lsn(ImageId image, Lsn lsn) const {
+  const auto found = std::ranges::find(images_, image, &Image::id);
+  return lsn == 0 ||
+         (found != images_.end() && found->make_plan({}) && found->extents.back().last_lsn >= lsn);
+}
+
+std::pair<Lsn, Lsn> PartitionImages::get_lsn_range() const {
+  if (images_.empty() || images_.back().extents.empty()) {
+    return {};
+  }
+  return {images_.back().extents.front().first_lsn, images_.back().extents.back().last_lsn};
+}
+
+std::optional<std::uint64_t> PartitionImages::find_first_replayed_segment() const {
+  if (images_.empty()) {
+    return std::nullopt;
+  }
+  const Image& image = images_.back();
+  const Lsn start_lsn = image.checkpoints.empty() ? 0 : image.checkpoints.front().start.lsn;
+  const auto extent = std::ranges::upper_bound(image.extents, start_lsn, {}, &LogExtent::last_lsn);
+  return extent == image.extents.end() ? std::nullopt : std::optional(extent->location.segment);
+}
+
 bool PartitionImages::lacks_base() const {
   if (images_.empty()) {
     return false;
@@ -255,10 +379,12 @@ std::size_t PartitionImages::count_current_checkpoints() const {
 
 std::optional<std::uint64_t> PartitionImages::find_first_segment() const {
   std::optional<std::uint64_t> first_segment;
-  for (const Image& image : images_) {
-    if (!image.extents.empty()) {
-      const std::uint64_t segment = image.extents.front().location.segment;
-      first_segment = std::min(first_segment.value_or(segment), segment);
+  for (const std::vector<Image>* logs : {&images_, &discarded_logs_}) {
+    for (const Image& log : *logs) {
+      if (!log.extents.empty()) {
+        const std::uint64_t segment = log.extents.front().location.segment;
+        first_segment = std::min(first_segment.value_or(segment), segment);
+      }
     }
   }
   return first_segment;

@@ -53,6 +53,31 @@ TEST_F(PartitionImagesTest, KeepsOlderFilesUntilTheCheckpointEpochIsDurable) {
   EXPECT_THAT(images_.take_discarded_checkpoints(), IsEmpty());
 }
 
+TEST_F(PartitionImagesTest, RetainsTheLogOfAReaderWithinTheSegmentLimit) {
+  add_checkpoint(kOriginal, 35, {1, 4});
+  images_.discard_obsolete({1, 4}, {}, LogRetention{{1, 2}, 1});
+  EXPECT_THAT(images_.get_lsn_range(), Pair(11, 40));
+  EXPECT_EQ(images_.find_first_replayed_segment(), 4);
+  EXPECT_EQ(images_.plan_record_read({.lsn = 20})->extents.size(), 3);
+
+  images_.discard_obsolete({1, 4}, {}, LogRetention{{1, 2}, 3});
+  EXPECT_THAT(images_.get_lsn_range(), Pair(21, 40));
+  EXPECT_EQ(images_.plan_record_read({.lsn = 20}).get_code(), ErrorCode::kNotFound);
+
+  images_.discard_obsolete({1, 4}, {});
+  EXPECT_THAT(images_.get_lsn_range(), Pair(31, 40));
+}
+
+TEST_F(PartitionImagesTest, BaseImageOfAReaderHasNoEpochThatIsNotDurable) {
+  add_checkpoint(kOriginal, 15, {1, 2});
+  add_checkpoint(kOriginal, 34, {1, 4});
+  EXPECT_EQ(images_.plan_base_read({1, 1}, {})->checkpoint, std::nullopt);
+  images_.discard_obsolete({1, 3}, {});
+  EXPECT_EQ(images_.plan_base_read({1, 3}, {})->checkpoint.value().start.lsn, 15);
+  EXPECT_EQ(images_.plan_base_read({1, 4}, {})->checkpoint.value().start.lsn, 34);
+  EXPECT_EQ(images_.plan_base_read({2, 5}, {{1, 3}}).get_code(), ErrorCode::kUnavailable);
+}
+
 TEST_F(PartitionImagesTest, SealEndsTheLogOfAnEarlierGenerationOnly) {
   add_checkpoint(kOriginal, 15, {1, 2});
   add_checkpoint(kOriginal, 34, {1, 4});

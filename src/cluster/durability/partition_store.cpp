@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "common/prefetch.h"
+
 namespace tessdb {
 
 PartitionStore::PartitionStore(const ActorContext& context, PartitionId partition,
@@ -14,10 +16,15 @@ PartitionStore::PartitionStore(const ActorContext& context, PartitionId partitio
       next_entry_{.entry = {.partition = partition}} {}
 
 void PartitionStore::clear() {
+  cancel_disk_work();
+  state_.clear();
+}
+
+void PartitionStore::cancel_disk_work() {
   send_buffered_records();
   restorer_.cancel();
   checkpointer_.cancel();
-  state_.clear();
+  is_ahead_of_state_ = false;
   is_state_complete_ = is_skipping_records_ = has_log_gap_ = is_ahead_of_restore_ = false;
 }
 
@@ -27,6 +34,14 @@ void PartitionStore::reset(const View& view) {
 }
 
 void PartitionStore::start_restore(const View& view, RestoreTarget target) {
+  const Epoch epoch = state_.get_epoch();
+  if (is_ahead_of_state_ && is_state_complete_ && target != RestoreTarget::kEndOfLog &&
+      epoch <= get_last_restart_epoch(view) && !is_epoch_lost(view.restart_epochs, epoch)) {
+    cancel_disk_work();
+    next_entry_.entry.generation = view.get_generation();
+    restorer_.start(target, view, RestoredImage{next_entry_.entry.image, applied_});
+    return;
+  }
   reset(view);
   restorer_.start(target, view);
 }
@@ -67,6 +82,8 @@ void PartitionStore::continue_image(ImageId image, LogPosition position) {
 void PartitionStore::append_committed(const std::shared_ptr<Buffer>& storage, ByteView records,
                                       LogPosition last) {
   buffered_records_.append_records(storage, records);
+  // A primary wrote them a round trip ago, and the address of each depends on the last one.
+  prefetch_memory(records.data(), std::min(records.size(), 8 * kKiB));
   while (const std::optional<LogRecord> record = consume_log_record(records)) {
     TESSDB_CHECK(record->position.lsn == committed_.lsn + 1, "LSN {} follows LSN {}",
                  record->position.lsn, committed_.lsn);
@@ -74,22 +91,22 @@ void PartitionStore::append_committed(const std::shared_ptr<Buffer>& storage, By
     next_entry_.attributes.has_state_records |= record->type >= RecordType::kFirstStateRecord;
     if (record->type == RecordType::kEpochClose) {
       next_entry_.entry.closed_epoch = Decoder(record->payload).read<Epoch>();
-      next_entry_.attributes.closed_term = record->position.term;
+      next_entry_.attributes.close_position = record->position;
     }
   }
   TESSDB_CHECK(records.empty() && committed_.lsn == last.lsn);
-  if (applied_.lsn < committed_.lsn && !is_ahead_of_restore_) {
+  if (applied_.lsn < committed_.lsn && !is_ahead_of_restore_ && !is_ahead_of_state_) {
     applied_ = committed_;
   }
   if (next_entry_.entry.closed_epoch != Epoch{}) {
     send_buffered_records();
   } else if (buffered_records_.size() >= encoder_.get_entry_bytes()) {
     hold_buffered_records();
+    send_trimmable_entries();
   }
 }
 
 void PartitionStore::hold_buffered_records() {
-  send_held_records();
   if (buffered_records_.empty()) {
     return;
   }
@@ -97,8 +114,8 @@ void PartitionStore::hold_buffered_records() {
   entry.last_lsn = committed_.lsn;
   update_skipping();
   if (!is_skipping_records_) {
-    held_entry_ = next_entry_;
-    std::swap(held_records_, buffered_records_);
+    next_entry_.attributes.data_bytes = state_.estimate_snapshot_bytes();
+    held_entries_.push_back({next_entry_, std::exchange(buffered_records_, {})});
   }
   buffered_records_.clear();
   entry.first_lsn = committed_.lsn + 1;
@@ -106,18 +123,40 @@ void PartitionStore::hold_buffered_records() {
   next_entry_.attributes = {};
 }
 
-void PartitionStore::send_held_records() {
-  if (!held_records_.empty()) {
-    encoder_.encode_records(held_records_, is_ahead_of_restore_ ? nullptr : &state_, held_entry_);
-    channel_.send_entry(
-        held_entry_, encoder_.record_entry(held_entry_) ? Urgency::kImmediate : Urgency::kDeferred);
-    held_records_.clear();
+// The close of the epoch encodes all held entries at once, which delays requests. So they have a
+// limit, and each call sends only a few.
+void PartitionStore::send_trimmable_entries() {
+  constexpr std::size_t kMaxHeldEntryCount = 6;
+  constexpr int kMaxSentEntryCount = 2;
+  for (int count = 0; count < kMaxSentEntryCount && !held_entries_.empty(); ++count) {
+    const LogEntry& entry = held_entries_.front().request.entry;
+    if (held_entries_.size() <= kMaxHeldEntryCount && can_trim() &&
+        state_.awaits_trimming(entry.first_lsn, entry.last_lsn)) {
+      return;
+    }
+    send_held_entry();
   }
+}
+
+void PartitionStore::send_held_entry() {
+  auto& [request, records] = held_entries_.front();
+  encoder_.encode_records(records, can_trim() ? &state_ : nullptr, request);
+  channel_.send_entry(request,
+                      encoder_.record_entry(request) ? Urgency::kImmediate : Urgency::kDeferred);
+  held_entries_.pop_front();
 }
 
 void PartitionStore::send_buffered_records() {
   hold_buffered_records();
-  send_held_records();
+  while (!held_entries_.empty()) {
+    send_held_entry();
+  }
+}
+
+void PartitionStore::flush_log() {
+  send_buffered_records();
+  is_flushing_log_ = true;
+  channel_.send_to_log_lane(FlushLog{get_partition(), next_entry_.entry.image, committed_.lsn});
 }
 
 // The records after the gap start a new image, for which the log lane requests a checkpoint.
@@ -175,6 +214,7 @@ void PartitionStore::handle_message(const Message& message, TimePoint now) {
       has_log_gap_ = is_skipping_records_;
     }
   });
+  is_flushing_log_ &= message.type != FlushLog::kType;
   dispatch_message<StartCheckpoint>(message, [&](const auto&) { start_checkpoint(now); });
   restorer_.handle_message(message, now);
   checkpointer_.handle_message(message);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cluster/durability/checkpointer.h"
 #include "cluster/durability/entry_encoder.h"
 #include "cluster/durability/restorer.h"
@@ -34,6 +36,8 @@ class PartitionStore final : public ReplicaStore {
   void append_copy_piece(ByteView piece) override;
   void finish_copy() override;
   [[nodiscard]] Lsn get_synced_lsn() const override { return synced_lsn_; }
+  void flush_log() override;
+  [[nodiscard]] bool is_flushing_log() const override { return is_flushing_log_; }
   [[nodiscard]] bool has_log_gap() const override { return has_log_gap_; }
   [[nodiscard]] bool is_backlogged() const override { return channel_.is_backlogged(); }
 
@@ -42,6 +46,9 @@ class PartitionStore final : public ReplicaStore {
   void set_disk_counted(bool is_counted) { is_disk_counted_ = is_counted; }
   // Cancels any restore, copy or checkpoint and clears the state.
   void clear();
+  // For a standby, until the next restore or copy: append_committed may get records that are not
+  // applied yet. A cluster recovery continues from the state if it has no later epoch than that.
+  void store_ahead_of_state() { is_ahead_of_state_ = true; }
 
   [[nodiscard]] PartitionId get_partition() const { return channel_.get_partition(); }
   [[nodiscard]] std::uint64_t get_logged_bytes() const { return channel_.get_logged_bytes(); }
@@ -51,10 +58,18 @@ class PartitionStore final : public ReplicaStore {
   TimePoint poll(TimePoint now);
 
  private:
+  struct HeldEntry {
+    AppendEntry request;
+    SharedRecords records;
+  };
+
+  void cancel_disk_work();
   void reset(const View& view);
   void continue_image(ImageId image, LogPosition position);
   void hold_buffered_records();
-  void send_held_records();
+  void send_trimmable_entries();
+  void send_held_entry();
+  [[nodiscard]] bool can_trim() const { return !is_ahead_of_restore_ && !is_ahead_of_state_; }
   void send_buffered_records();
   void update_skipping();
   void start_checkpoint(TimePoint now);
@@ -72,16 +87,17 @@ class PartitionStore final : public ReplicaStore {
   bool is_disk_counted_ = true;
   bool is_skipping_records_ = false;
   bool has_log_gap_ = false;
+  bool is_flushing_log_ = false;
   bool is_ahead_of_restore_ = false;
+  bool is_ahead_of_state_ = false;
   LogPosition applied_;
   LogPosition committed_;
   Lsn synced_lsn_ = 0;
   Lsn checkpoint_lsn_ = 0;
   AppendEntry next_entry_;  // Describes buffered_records_.
   SharedRecords buffered_records_;
-  // A full entry waits for the next one, so that more of it can be trimmed.
-  AppendEntry held_entry_;
-  SharedRecords held_records_;
+  // Full entries that wait until their prepares and decisions can be trimmed.
+  std::deque<HeldEntry> held_entries_;
 };
 
 }  // namespace tessdb

@@ -9,8 +9,9 @@ constexpr std::uint32_t kMaxIoErrorCount = 10;
 
 }  // namespace
 
-void Restorer::start(RestoreTarget target, const View& view) {
+void Restorer::start(RestoreTarget target, const View& view, std::optional<RestoredImage> applied) {
   cancel();
+  applied_ = applied;
   io_error_count_ = 0;
   is_deferred_ = target == RestoreTarget::kDeferredRestartEpoch;
   request_ = {channel_.get_partition(), request_.restore_id, target, view.restart_epochs};
@@ -65,7 +66,25 @@ TimePoint Restorer::poll(TimePoint now) {
   return retry_time_;
 }
 
-void Restorer::handle_plan(const RestorePlanned& planned) {
+void Restorer::continue_from_state(const RestoredImage& applied, RestorePlanned& planned) {
+  RestorePlan& plan = planned.plan;
+  if (plan.image != applied.image ||
+      (plan.checkpoint && plan.checkpoint->start.lsn > applied.position.lsn)) {
+    state_.clear();
+    return;
+  }
+  plan.checkpoint.reset();
+  plan.start = applied.position;
+  channel_.get_context()
+      .metrics
+      .get_counter("continued_restores_total", "Partitions promoted from a standby's memory")
+      .add();
+}
+
+void Restorer::handle_plan(RestorePlanned planned) {
+  if (const std::optional<RestoredImage> applied = std::exchange(applied_, {})) {
+    continue_from_state(*applied, planned);
+  }
   if (!planned.status.is_ok()) {
     outcome_ = planned.status;
     return;
@@ -73,7 +92,7 @@ void Restorer::handle_plan(const RestorePlanned& planned) {
   const RestorePlan& plan = planned.plan;
   image_ = plan.image;
   if (kept_record_bytes_ > 0) {
-    last_records_.emplace().reset(plan.checkpoint ? plan.checkpoint->start : LogPosition{});
+    last_records_.emplace().reset(plan.checkpoint ? plan.checkpoint->start : plan.start);
   }
   checkpoint_ = plan.checkpoint ? std::optional(plan.checkpoint->id) : std::nullopt;
   if (request_.target == RestoreTarget::kDeferredRestartEpoch) {

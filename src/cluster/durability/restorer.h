@@ -18,8 +18,8 @@ class Restorer {
   // Both arguments outlive this object.
   Restorer(DiskChannel& channel, ReplicatedState& state) : channel_(channel), state_(state) {}
 
-  // Precondition: the state is empty.
-  void start(RestoreTarget target, const View& view);
+  // Precondition: the state is empty, or is at `applied`, which precedes the end of the restore.
+  void start(RestoreTarget target, const View& view, std::optional<RestoredImage> applied = {});
   void set_kept_record_bytes(std::size_t byte_count) { kept_record_bytes_ = byte_count; }
   // Lets a restore of kDeferredRestartEpoch read.
   void resume();
@@ -37,7 +37,9 @@ class Restorer {
   TimePoint poll(TimePoint now);
 
  private:
-  void handle_plan(const RestorePlanned& planned);
+  void handle_plan(RestorePlanned planned);
+  // Removes what the state already has from `planned`, or else clears the state.
+  void continue_from_state(const RestoredImage& applied, RestorePlanned& planned);
   void handle_data(const RestoreData& data, TimePoint now);
   void handle_end(const RestoreEnded& ended, TimePoint now);
   Status replay_records(ByteView records);
@@ -46,7 +48,8 @@ class Restorer {
 
   DiskChannel& channel_;
   ReplicatedState& state_;
-  PlanRestore request_;  // Replies with another restore_id are ignored.
+  PlanRestore request_;                   // Replies with another restore_id are ignored.
+  std::optional<RestoredImage> applied_;  // Until the first plan.
   bool is_deferred_ = false;
   std::optional<RestorePlanned> deferred_read_;
   std::optional<ImageId> image_;

@@ -19,17 +19,12 @@ class SharedRecords {
     size_ += records.size();
   }
 
-  // The result may point into `scratch`.
-  ByteView concatenate_records(Buffer& scratch) const {
-    if (runs_.size() == 1) {
-      return {runs_.front().start, runs_.front().end};
-    }
-    scratch.clear();
-    scratch.reserve(size_);
+  // Calls `visit` with each contiguous run of whole records, in order.
+  template <typename Visitor>
+  void visit_runs(Visitor&& visit) const {
     for (const Run& run : runs_) {
-      scratch.append({run.start, run.end});
+      visit(ByteView(run.start, run.end));
     }
-    return scratch.get_view();
   }
 
   [[nodiscard]] std::size_t size() const { return size_; }

@@ -107,10 +107,13 @@ class TestWorker final : public Actor {
   }
 
   Partition& get_partition(std::size_t index) { return partitions_[index]; }
+  [[nodiscard]] bool accepts_writes() const { return write_refusal_.is_ok(); }
 
   void handle_message(const Message& message, TimePoint now) override {
-    dispatch_message<EpochUpdate>(message,
-                                  [&](const auto& update) { announced_ = update.announced; });
+    dispatch_message<EpochUpdate>(message, [&](const auto& update) {
+      announced_ = update.announced;
+      write_refusal_ = durability_.check_log_backlog(update);
+    });
     durability_.handle_message(message, now);
   }
 
@@ -136,6 +139,7 @@ class TestWorker final : public Actor {
   std::array<Partition, 2> partitions_;
   WorkerDurability durability_;
   Epoch announced_;
+  Status write_refusal_;
 };
 
 // Confirms each announced watermark at once.
@@ -190,9 +194,11 @@ class DurabilityTestCluster {
   ControlDurability& get_control(NodeId node = {1}) {
     return static_cast<ControlDurability&>(simulation.get_actor(get_control_endpoint(node)));
   }
+  TestWorker& get_worker(NodeId node = {1}) {
+    return static_cast<TestWorker&>(simulation.get_actor(get_worker_endpoint(node, 0)));
+  }
   TestWorker::Partition& get_partition(std::size_t index = 0, NodeId node = {1}) {
-    Actor& worker = simulation.get_actor(get_worker_endpoint(node, 0));
-    return static_cast<TestWorker&>(worker).get_partition(index);
+    return get_worker(node).get_partition(index);
   }
   Epoch get_durable_epoch(NodeId node = {1}) { return get_control(node).get_epochs().durable; }
   std::int64_t get_metric(const std::string& name) const {

@@ -15,6 +15,22 @@ Result<Chunk> read_records_chunk(ChunkReader& reader, const LocatedWitnessPiece&
   return reader.read_chunk(piece.records_offset, kChunkHeaderSize + piece.header.record_bytes);
 }
 
+// Up to format version 4, a header lacks its last two fields, and the end of a generation has put
+// uncommitted records into pieces. So none of those is known to survive a recovery.
+Result<LocatedWitnessPiece> read_piece_header(ChunkReader& reader, std::uint64_t offset,
+                                              std::size_t read_ahead_bytes) {
+  constexpr std::uint32_t kLastShortHeaderVersion = 4;
+  TESSDB_ASSIGN_OR_RETURN(chunk, reader.read_chunk(offset, read_ahead_bytes));
+  std::string payload(chunk.payload);
+  Decoder decoder(chunk.payload);
+  std::ignore = decoder.read<ByteView>();
+  if (decoder.read<std::uint32_t>() <= kLastShortHeaderVersion) {
+    payload += encode_to_string(kLastEpoch, false);
+  }
+  TESSDB_ASSIGN_OR_RETURN(header, decode_file_header<WitnessPieceHeader>(reader, offset, payload));
+  return LocatedWitnessPiece{header, offset + kChunkHeaderSize + chunk.payload.size()};
+}
+
 }  // namespace
 
 Result<WitnessFileWriter> WitnessFileWriter::create(FileSystem& files, const std::string& name) {
@@ -43,17 +59,19 @@ Result<std::vector<LocatedWitnessPiece>> list_witness_pieces(FileSystem& files,
   TESSDB_ASSIGN_OR_RETURN(reader, ChunkReader::open(files, name, compute_witness_file_id(name)));
   TESSDB_ASSIGN_OR_RETURN(file, files.open_file(name, {}));
   TESSDB_RETURN_IF_ERROR(file->sync());
-  TESSDB_RETURN_IF_ERROR(files.sync_directory());
   std::vector<LocatedWitnessPiece> pieces;
   for (std::uint64_t offset = 0; offset < reader.get_file_size();) {
-    const Result<WitnessPieceHeader> header = read_file_header<WitnessPieceHeader>(reader, offset);
-    if (header.get_code() == ErrorCode::kCorruption) {
+    // One read finds the headers of many small pieces, such as increments.
+    const bool is_dense = !pieces.empty() && pieces.back().header.record_bytes < kDiskBlockSize;
+    const Result<LocatedWitnessPiece> piece =
+        read_piece_header(reader, offset, is_dense ? 32 * kDiskBlockSize : 0);
+    if (piece.get_code() == ErrorCode::kCorruption) {
       break;
     }
-    TESSDB_RETURN_IF_ERROR(header.get_status());
-    offset += kChunkHeaderSize + encode_file_header(*header).size();
-    pieces.push_back({*header, offset});
-    offset = round_up_to_block(offset + kChunkHeaderSize + header->record_bytes);
+    TESSDB_RETURN_IF_ERROR(piece.get_status());
+    pieces.push_back(*piece);
+    offset =
+        round_up_to_block(piece->records_offset + kChunkHeaderSize + piece->header.record_bytes);
   }
   std::vector<LocatedWitnessPiece> intact_pieces;
   for (const LocatedWitnessPiece& piece : pieces) {

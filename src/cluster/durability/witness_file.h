@@ -1,6 +1,6 @@
 #pragma once
 
-// A witness file holds pieces of one partition's log. Each is a chunk with a WitnessPieceHeader,
+// A witness file holds pieces of partition logs. Each is a chunk with a WitnessPieceHeader,
 // followed by a padded chunk with the records.
 
 #include "cluster/durability/chunk_file.h"

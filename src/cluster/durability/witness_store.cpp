@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/replication/idle_marker.h"
+#include "cluster/replication/mirror_files.h"
 #include "cluster/replication/tail_mirror.h"
 #include "common/errors.h"
 
@@ -13,6 +14,13 @@ namespace {
 
 // Reads wait for a sync, so one sync covers the writes of this time.
 constexpr Duration kWitnessSyncDelay = 50ms;
+// The watermark waits for increments. Those of one epoch arrive at about the same time.
+constexpr Duration kIncrementSyncDelay = 2ms;
+constexpr Duration kSpaceInterval = 1s;
+
+bool counts_toward_limit(const WitnessPieceHeader& header) {
+  return !header.coverage && !header.is_increment;
+}
 
 bool is_newer_tail(const WitnessPieceHeader& left, const WitnessPieceHeader& right) {
   return std::tie(left.view, left.last, left.coverage.value().last_term) >
@@ -29,13 +37,13 @@ WitnessStore::WitnessStore(const ActorContext& context, FileSystem& files)
           "witness_log_disk_bytes", "Size of the files that hold the logs of other groups")) {}
 
 void WitnessStore::handle_message(const Message& message, TimePoint now) {
+  record_sync_duration(now);
   dispatch_message<WriteWitnessPiece>(message, [&](const WriteWitnessPiece& request) {
-    if (const Status status = write_piece(request, message.sender, now); !status.is_ok()) {
-      close_file(request.header.partition);
-      report_error(status);
-      context_.transport.send(message.sender,
-                              WitnessPieceWritten{request.header.partition, request.id});
-    }
+    WitnessPieceHeader header = request.header;
+    ++last_sequence_;
+    header.sequence = request.is_backfilled ? -last_sequence_ : last_sequence_;
+    write_piece(request.id, header, request.records.bytes, message.sender, now);
+    schedule_sync(request, now);
   });
   dispatch_message<ReadWitnessPiece>(
       message, [&](const ReadWitnessPiece& request) { read_piece(request, message.sender); });
@@ -50,13 +58,25 @@ void WitnessStore::handle_message(const Message& message, TimePoint now) {
 }
 
 TimePoint WitnessStore::poll(TimePoint now) {
-  if (now >= sync_time_) {
+  record_sync_duration(now);
+  // The files that wait for their removal would count as those of another program.
+  if (now >= space_time_ && has_published_earlier_logs_ && unused_names_.empty()) {
+    measure_space(now);
+  }
+  if (now >= sync_time_ && due_files_.empty()) {
     sync_time_ = kNever;
-    sync_files();
+    round_piece_counts_.clear();
+    for (const auto& [number, writes] : unsynced_writes_) {
+      due_files_.insert(number);
+    }
+  }
+  if (!due_files_.empty()) {
+    sync_start_time_ = now;
+    sync_file(due_files_.extract(due_files_.begin()).value());
     evict_oldest_pieces();
   }
   const auto has_work = [&] { return !has_published_earlier_logs_ || !unused_names_.empty(); };
-  if (has_work() && now >= retry_time_) {
+  if (has_work() && now >= retry_time_ && due_files_.empty()) {
     const Status status = unused_names_.empty() ? read_next_earlier_file() : remove_unused_files();
     if (!status.is_ok()) {
       report_error(status);
@@ -65,7 +85,71 @@ TimePoint WitnessStore::poll(TimePoint now) {
     }
   }
   file_bytes_gauge_.set(static_cast<std::int64_t>(file_bytes_));
-  return std::min(sync_time_, has_work() ? std::max(now, retry_time_) : kNever);
+  return sync_start_time_
+             ? now
+             : std::max(now, std::min(sync_time_, has_work() ? retry_time_ : space_time_));
+}
+
+std::int64_t WitnessStore::count_logs() const {
+  return std::ranges::count_if(group_logs_,
+                               [](const auto& entry) { return !entry.second.pieces.empty(); });
+}
+
+void WitnessStore::record_sync_duration(TimePoint now) {
+  const std::optional<TimePoint> start_time = std::exchange(sync_start_time_, {});
+  if (!start_time) {
+    return;
+  }
+  const DurabilitySettings& settings = context_.config.durability;
+  const Duration duration = now - *start_time;
+  // With a file for each log, the syncs would delay the durable epochs.
+  if (duration * count_logs() > 4 * settings.epoch_interval) {
+    slow_until_ = now + settings.max_durable_lag;
+    if (due_files_.size() > 2 && duration * std::ssize(due_files_) > settings.disk_timeout / 2) {
+      merge_due_files(now);
+    }
+  }
+}
+
+// A later process may find both copies of a piece, as after a failed sync.
+void WitnessStore::merge_due_files(TimePoint now) {
+  for (const auto& [owner, number] : std::map(open_files_)) {
+    if (!owner.group || due_files_.erase(number) == 0) {
+      continue;
+    }
+    for (const auto& [worker, key] : unsynced_writes_.at(number)) {
+      if (const auto entry = locations_.find(key); entry != locations_.end()) {
+        const LocatedWitnessPiece piece = entry->second.piece;
+        const auto records = read_witness_records(files_, file_uses_.at(number).name, piece);
+        discard_piece(key);
+        if (records.is_ok()) {
+          write_piece(key.second, piece.header, *records, worker, now);
+          continue;
+        }
+      }
+      context_.transport.send(worker, WitnessPieceWritten{key.first, key.second});
+    }
+    unsynced_writes_.erase(number);
+    close_file(owner);
+    sync_time_ = now;
+  }
+}
+
+void WitnessStore::measure_space(TimePoint now) {
+  space_time_ = now + kSpaceInterval;
+  if (const std::optional<DiskSpace> space = files_.measure_space()) {
+    space_.record_disk_space(*space, file_bytes_, count_logs() * max_group_bytes_, now);
+  }
+  evict_oldest_pieces();
+  std::map<GroupId, WitnessLogSize> sizes;
+  for (auto& [group, log] : group_logs_) {
+    if (log.pieces.empty()) {
+      log.size = {};
+    } else {
+      sizes[group] = log.size;
+    }
+  }
+  space_.publish_usage(file_bytes_, max_group_bytes_, sizes, now);
 }
 
 std::string WitnessStore::make_file_name(FileNumber number) const {
@@ -80,7 +164,8 @@ void WitnessStore::import_tail_mirrors() {
     return;
   }
   for (const std::string& name : *names) {
-    if (is_mirror_of(name, context_.incarnation) || is_idle_marker(name)) {
+    if (is_mirror_of(name, context_.incarnation) || is_idle_marker(name) ||
+        name.starts_with(kMirrorFilePrefix)) {
       continue;
     }
     const std::string file_name = make_file_name(++last_file_number_);
@@ -114,6 +199,8 @@ Status WitnessStore::read_next_earlier_file() {
     for (const auto& [number, use] : file_uses_) {
       std::erase(names, use.name);
     }
+    // Their writer may have crashed before it synced their names.
+    TESSDB_RETURN_IF_ERROR(names.empty() ? Status() : files_.sync_directory());
     unread_names_ = std::move(names);
   }
   // Their pieces are the newest, so their sequence numbers follow those of all files.
@@ -179,6 +266,7 @@ Status WitnessStore::publish_earlier_logs() {
   }
   send_to_workers(WitnessFilesRead{});
   has_published_earlier_logs_ = true;
+  space_.record_earlier_files(file_bytes_);
   return {};
 }
 
@@ -192,61 +280,101 @@ Status WitnessStore::remove_unused_files() {
   return {};
 }
 
-Status WitnessStore::write_piece(const WriteWitnessPiece& request, Endpoint worker, TimePoint now) {
-  WitnessPieceHeader header = request.header;
-  if (!open_files_.contains(header.partition)) {
-    const FileNumber number = open_files_[header.partition] = ++last_file_number_;
+WitnessStore::FileOwner WitnessStore::choose_file_owner(const WitnessPieceHeader& header,
+                                                        TimePoint now) const {
+  // Each file costs a sync in every round, so a slow disk gets only one.
+  if (now < slow_until_) {
+    return {false, std::nullopt};
+  }
+  return {header.is_increment, header.is_increment ? std::nullopt : std::optional(header.group)};
+}
+
+std::uint64_t WitnessStore::get_max_file_bytes(FileOwner owner, TimePoint now) const {
+  // The next process reads the headers of replaced increments too, so their files are small.
+  const bool is_small = owner.has_increments && now >= slow_until_;
+  // Dropped pieces take space until their whole file is unused.
+  return std::min<std::uint64_t>(context_.config.durability.log_segment_bytes / (is_small ? 8 : 1),
+                                 space_.get_limit_bytes() / 16 / (group_logs_.size() + 1));
+}
+
+void WitnessStore::write_piece(WitnessPieceId id, const WitnessPieceHeader& header,
+                               ByteView records, Endpoint worker, TimePoint now) {
+  const FileOwner owner = choose_file_owner(header, now);
+  if (const Status status = append_piece(id, header, records, owner); !status.is_ok()) {
+    close_file(owner);
+    report_error(status);
+    context_.transport.send(worker, WitnessPieceWritten{header.partition, id});
+    return;
+  }
+  const FileNumber number = open_files_.at(owner);
+  unsynced_writes_[number].push_back({worker, {header.partition, id}});
+  if (file_uses_.at(number).byte_count >= get_max_file_bytes(owner, now)) {
+    close_file(owner);
+  }
+}
+
+Status WitnessStore::append_piece(WitnessPieceId id, const WitnessPieceHeader& header,
+                                  ByteView records, FileOwner owner) {
+  if (!open_files_.contains(owner)) {
+    const FileNumber number = open_files_[owner] = ++last_file_number_;
     FileUse& use = file_uses_[number];
     use.name = make_file_name(number);
     TESSDB_ASSIGN_OR_RETURN(writer, WitnessFileWriter::create(files_, use.name));
     use.writer.emplace(std::move(writer));
   }
-  const FileNumber number = open_files_.at(header.partition);
-  FileUse& use = file_uses_.at(number);
-  ++last_sequence_;
-  header.sequence = request.is_backfilled ? -last_sequence_ : last_sequence_;
-  TESSDB_ASSIGN_OR_RETURN(piece, use.writer.value().append_piece(header, request.records.bytes));
-  add_piece(request.id, {number, piece});
-  unsynced_writes_[number].push_back({worker, {header.partition, request.id}});
-  const bool is_awaited = request.is_backfilled || header.coverage ||
-                          2 * unsynced_writes_[number].size() >= kMaxWritingPieceCount;
-  sync_time_ = std::min(sync_time_, is_awaited ? now : now + kWitnessSyncDelay);
-  if (use.byte_count >= context_.config.durability.log_segment_bytes) {
-    close_file(header.partition);
-  }
+  const FileNumber number = open_files_.at(owner);
+  TESSDB_ASSIGN_OR_RETURN(piece,
+                          file_uses_.at(number).writer.value().append_piece(header, records));
+  add_piece(id, {number, piece});
   return {};
 }
 
-void WitnessStore::sync_files() {
-  for (const auto& [number, writes] : std::exchange(unsynced_writes_, {})) {
-    FileUse& use = file_uses_.at(number);
-    const Status status = use.writer.value().sync_pieces(files_);
-    report_error(status);
-    const auto open_file = open_files_.find(writes.front().key.first);
-    const bool is_open = open_file != open_files_.end() && open_file->second == number;
-    if (is_open && !status.is_ok()) {
-      open_files_.erase(open_file);
+void WitnessStore::schedule_sync(const WriteWitnessPiece& request, TimePoint now) {
+  const WitnessPieceHeader& header = request.header;
+  const bool is_awaited = request.is_backfilled || header.coverage ||
+                          2 * ++round_piece_counts_[header.partition] >= kMaxWritingPieceCount;
+  // The planner must know the size of a log before it releases the former witnesses.
+  space_time_ = request.is_backfilled ? now : space_time_;
+  const Duration delay = header.is_increment ? kIncrementSyncDelay : kWitnessSyncDelay;
+  sync_time_ = std::min(sync_time_, is_awaited && !header.is_increment ? now : now + delay);
+}
+
+void WitnessStore::sync_file(FileNumber number) {
+  const std::vector<UnsyncedWrite> writes = std::move(unsynced_writes_.extract(number).mapped());
+  FileUse& use = file_uses_.at(number);
+  const Status status = use.writer.value().sync_pieces(files_);
+  report_error(status);
+  const auto open_file =
+      std::ranges::find(open_files_, number, &decltype(open_files_)::value_type::second);
+  const bool is_open = open_file != open_files_.end();
+  if (is_open && !status.is_ok()) {
+    open_files_.erase(open_file);
+  }
+  if (!is_open || !status.is_ok()) {
+    use.writer.reset();
+  }
+  release_file_if_unused(number);
+  for (const auto& [worker, key] : writes) {
+    if (!status.is_ok()) {
+      discard_piece(key);
     }
-    if (!is_open || !status.is_ok()) {
-      use.writer.reset();
-    }
-    release_file_if_unused(number);
-    for (const auto& [worker, key] : writes) {
-      if (!status.is_ok()) {
-        discard_piece(key);
-      }
-      context_.transport.send(worker, WitnessPieceWritten{key.first, key.second, status.is_ok()});
-    }
+    context_.transport.send(worker, WitnessPieceWritten{key.first, key.second, status.is_ok()});
   }
 }
 
 void WitnessStore::evict_oldest_pieces() {
-  for (const auto& [group, log] : group_logs_) {
-    while (log.record_bytes > max_group_bytes_) {
-      const PieceKey key = std::get<PieceKey>(*log.pieces.begin());
-      discard_piece(key);
-      send_to_workers(WitnessPieceEvicted{key.first, key.second});
+  while (!group_logs_.empty()) {
+    GroupLog& largest = std::ranges::max_element(group_logs_, {}, [](const auto& entry) {
+                          return entry.second.size.record_bytes;
+                        })->second;
+    const bool is_disk_full = file_bytes_ > space_.get_limit_bytes() && !largest.pieces.empty();
+    if (largest.size.record_bytes <= max_group_bytes_ && !is_disk_full) {
+      return;
     }
+    const PieceKey key = std::get<PieceKey>(*largest.pieces.begin());
+    discard_piece(key);
+    largest.size.has_overflowed = true;
+    send_to_workers(WitnessPieceEvicted{key.first, key.second});
   }
 }
 
@@ -274,10 +402,10 @@ void WitnessStore::add_piece(WitnessPieceId id, const Location& location) {
   TESSDB_CHECK(!locations_.contains(key), "witness piece {} is already stored", id);
   locations_[key] = location;
   max_group_bytes_ = std::max(max_group_bytes_, header.max_group_bytes);
-  if (!header.coverage) {
+  if (counts_toward_limit(header)) {
     GroupLog& log = group_logs_[header.group];
     log.pieces.emplace(header.last.term, header.sequence, key);
-    log.record_bytes += header.record_bytes;
+    log.size.record_bytes += header.record_bytes;
   }
   FileUse& use = file_uses_.at(location.file);
   ++use.piece_count;
@@ -291,17 +419,17 @@ void WitnessStore::discard_piece(PieceKey key) {
   if (!entry) {
     return;
   }
-  if (const WitnessPieceHeader& header = entry.mapped().piece.header; !header.coverage) {
+  if (const WitnessPieceHeader& header = entry.mapped().piece.header; counts_toward_limit(header)) {
     GroupLog& log = group_logs_.at(header.group);
     log.pieces.erase({header.last.term, header.sequence, key});
-    log.record_bytes -= header.record_bytes;
+    log.size.record_bytes -= header.record_bytes;
   }
   --file_uses_.at(entry.mapped().file).piece_count;
   release_file_if_unused(entry.mapped().file);
 }
 
-void WitnessStore::close_file(PartitionId partition) {
-  const FileNumber number = open_files_.extract(partition).mapped();
+void WitnessStore::close_file(FileOwner owner) {
+  const FileNumber number = open_files_.extract(owner).mapped();
   if (!unsynced_writes_.contains(number)) {
     file_uses_.at(number).writer.reset();
     release_file_if_unused(number);

@@ -4,12 +4,13 @@
 #include <set>
 
 #include "cluster/durability/witness_file.h"
+#include "cluster/durability/witness_space.h"
 #include "protocol/actor.h"
 
 namespace tessdb {
 
-// The actor of kWitnessStoreLane. It stores the pieces of witness logs, enforces the size limit of
-// each group's log, and gives the workers the pieces of earlier processes.
+// The actor of kWitnessStoreLane. It stores the pieces of witness logs, enforces the size limits of
+// each group's log and of all files, and gives the workers the pieces of earlier processes.
 class WitnessStore final : public Actor {
  public:
   // `files` must outlive the store.
@@ -23,6 +24,14 @@ class WitnessStore final : public Actor {
   using PieceKey = std::pair<PartitionId, WitnessPieceId>;
   using PieceAge = std::tuple<Term, std::int64_t, PieceKey>;
 
+  // Each group fills its own files, which its release frees. The increments of all share a file,
+  // and so one sync. On a slow disk, so do the other pieces.
+  struct FileOwner {
+    bool has_increments = false;
+    std::optional<GroupId> group;
+
+    friend auto operator<=>(const FileOwner&, const FileOwner&) = default;
+  };
   struct Location {
     FileNumber file = 0;
     LocatedWitnessPiece piece;
@@ -34,8 +43,8 @@ class WitnessStore final : public Actor {
     std::uint64_t byte_count = 0;
   };
   struct GroupLog {
-    std::set<PieceAge> pieces;  // Oldest first, without the tails.
-    std::uint64_t record_bytes = 0;
+    std::set<PieceAge> pieces;  // Oldest first, without tails and increments.
+    WitnessLogSize size;
   };
   struct UnsyncedWrite {
     Endpoint worker;
@@ -49,13 +58,27 @@ class WitnessStore final : public Actor {
   Status read_next_earlier_file();
   Status publish_earlier_logs();
   Status remove_unused_files();
-  Status write_piece(const WriteWitnessPiece& request, Endpoint worker, TimePoint now);
-  void sync_files();
+  [[nodiscard]] FileOwner choose_file_owner(const WitnessPieceHeader& header, TimePoint now) const;
+  [[nodiscard]] std::uint64_t get_max_file_bytes(FileOwner owner, TimePoint now) const;
+  // Reports a failure to `worker`.
+  void write_piece(WitnessPieceId id, const WitnessPieceHeader& header, ByteView records,
+                   Endpoint worker, TimePoint now);
+  Status append_piece(WitnessPieceId id, const WitnessPieceHeader& header, ByteView records,
+                      FileOwner owner);
+  void schedule_sync(const WriteWitnessPiece& request, TimePoint now);
+  void sync_file(FileNumber number);
+  // Returns the number of groups whose logs have pieces.
+  [[nodiscard]] std::int64_t count_logs() const;
+  // Call it first whenever the lane runs, because `now` shows how long the last sync took.
+  void record_sync_duration(TimePoint now);
+  // Replaces the syncs of the groups' files that are due with one, of a copy of their pieces.
+  void merge_due_files(TimePoint now);
+  void measure_space(TimePoint now);
   void evict_oldest_pieces();
   void read_piece(const ReadWitnessPiece& request, Endpoint worker);
   void add_piece(WitnessPieceId id, const Location& location);
   void discard_piece(PieceKey key);
-  void close_file(PartitionId partition);
+  void close_file(FileOwner owner);
   void release_file_if_unused(FileNumber number);
   void report_error(const Status& status);
   template <typename M>
@@ -70,9 +93,15 @@ class WitnessStore final : public Actor {
   FileSystem* shared_memory_;  // Only on the arbitrator.
   std::map<PieceKey, Location> locations_;
   std::map<FileNumber, FileUse> file_uses_;
-  std::map<PartitionId, FileNumber> open_files_;  // Each partition fills its own files.
+  std::map<FileOwner, FileNumber> open_files_;
   std::map<FileNumber, std::vector<UnsyncedWrite>> unsynced_writes_;
-  TimePoint sync_time_ = kNever;
+  std::map<PartitionId, std::size_t> round_piece_counts_;  // Since the last round started.
+  TimePoint sync_time_ = kNever;                           // Of the next round.
+  std::set<FileNumber> due_files_;            // The rest of the current round of syncs.
+  std::optional<TimePoint> sync_start_time_;  // Absent once the duration of that sync is known.
+  TimePoint slow_until_ = TimePoint::min();   // The disk counts as slow before this time.
+  WitnessSpaceMeter space_{context_};
+  TimePoint space_time_ = TimePoint::min();  // Of the next measurement.
   std::map<GroupId, GroupLog> group_logs_;
   std::uint64_t max_group_bytes_ = 0;
   FileNumber last_file_number_ = 0;

@@ -20,8 +20,11 @@ ReplicaStore& WorkerDurability::add_partition(PartitionId partition, ReplicatedS
   if (store == nullptr) {
     store = std::make_unique<PartitionStore>(context_, partition, state, encoder_);
   }
-  encoder_.set_partition_count(active_stores_.size() + 1);
-  return *active_stores_.emplace_back(store.get());
+  if (std::ranges::count(active_stores_, store.get()) == 0) {
+    active_stores_.push_back(store.get());
+  }
+  encoder_.set_partition_count(active_stores_.size());
+  return *store;
 }
 
 void WorkerDurability::remove_partition(PartitionId partition) {

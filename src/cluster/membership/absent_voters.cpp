@@ -33,10 +33,18 @@ std::optional<Member> choose_absent_voter(const ViewDraft& draft, NodeId node) {
              : std::optional(process);
 }
 
+// Otherwise the absent voters may be the only nodes that can admit the arbitrator's successor.
+bool are_live_nodes_a_quorum(const ViewDraft& draft) {
+  View next = draft.get_next_view();
+  next.absent_voters.clear();
+  return get_quorum_value(
+      next, [&](Member voter) { return voter.node != kArbitratorId && draft.is_connected(voter); });
+}
+
 }  // namespace
 
 std::vector<Member> choose_absent_voters(const ViewDraft& draft) {
-  if (draft.is_arbitrator_resigning()) {
+  if (draft.is_arbitrator_resigning() && are_live_nodes_a_quorum(draft)) {
     return {};
   }
   const View& next = draft.get_next_view();

@@ -6,6 +6,7 @@
 
 #include "cluster/durability/epoch_messages.h"
 #include "cluster/membership/quorum.h"
+#include "cluster/membership/vote_mirror.h"
 
 namespace tessdb {
 namespace {
@@ -62,7 +63,28 @@ void Acceptor::record_chosen(Proposal chosen) {
   is_contested_ = false;
   reserved_until_ = TimePoint::min();
   unsaved_votes_.clear();
+  record_change();
+}
+
+void Acceptor::record_change() {
   is_dirty_ = true;
+  write_vote_mirror(context_, state_);
+}
+
+void Acceptor::stop_voting() {
+  if (is_ready_ &&
+      std::exchange(state_.stopped_incarnation, context_.incarnation) != context_.incarnation) {
+    record_change();
+  }
+}
+
+void Acceptor::record_exit(ExitRecord record) {
+  // The state keeps those that a view may list.
+  std::erase_if(record.incarnations, [&](Incarnation incarnation) {
+    return std::ranges::count(state_.incarnations, incarnation) == 0;
+  });
+  state_.exit_record = std::move(record);
+  record_change();
 }
 
 bool Acceptor::is_voter() const {
@@ -72,8 +94,8 @@ bool Acceptor::is_voter() const {
 }
 
 bool Acceptor::has_stopped_voter() const {
-  return is_voter() && find_voter(state_.chosen.value().view, context_.self.node)->incarnation ==
-                           state_.stopped_incarnation;
+  return is_voter() &&
+         has_stopped(find_voter(state_.chosen.value().view, context_.self.node)->incarnation);
 }
 
 bool Acceptor::has_replaced_disk() const {
@@ -91,7 +113,8 @@ void Acceptor::handle_loaded(VoterStateLoaded& loaded, TimePoint now) {
   if (loaded.status.is_ok()) {
     state_ = std::move(loaded.state);
     add_own_incarnation();
-    is_loaded_ = is_dirty_ = true;
+    is_loaded_ = true;
+    record_change();
   }
 }
 
@@ -151,7 +174,7 @@ void Acceptor::record_watermark(Epoch watermark) {
 }
 
 void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint now) {
-  if (!is_ready_ || !is_voter() || state_.stopped_incarnation == context_.incarnation ||
+  if (!is_ready_ || !is_voter() || has_stopped(context_.incarnation) ||
       request.instance != get_instance(state_.chosen->view) ||
       (request.proposal && !is_well_formed(request.proposal->view))) {
     return;
@@ -165,7 +188,7 @@ void Acceptor::handle_request(VoteRequest& request, NodeId proposer, TimePoint n
   if (request.proposal) {
     if (!state_.accepted || state_.accepted->ballot != request.ballot) {
       state_.accepted = {request.ballot, std::move(*request.proposal)};
-      is_dirty_ = true;
+      record_change();
     }
     vote.kind = ViewVoteKind::kAcceptedInMemory;
     context_.transport.send(get_control_endpoint(proposer), vote);
@@ -193,8 +216,10 @@ void Acceptor::record_promise(Ballot ballot, TimePoint now) {
     reserved_until_ = now + kProposalTimeout;
     is_contested_ |= state_.promised != Ballot{};
   }
-  is_dirty_ |= ballot.is_recovery && ballot != state_.promised;
-  state_.promised = ballot;
+  if (std::exchange(state_.promised, ballot) != ballot) {
+    is_dirty_ |= ballot.is_recovery;
+    write_vote_mirror(context_, state_);
+  }
 }
 
 void Acceptor::send_after_sync(NodeId proposer, ViewVote vote) {

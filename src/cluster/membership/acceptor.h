@@ -22,12 +22,13 @@ class Acceptor {
   void record_chosen(Proposal chosen);
 
   // Records that this process never votes again, so that its successor knows all of its votes.
-  void stop_voting() {
-    is_dirty_ |= is_ready_ && std::exchange(state_.stopped_incarnation, context_.incarnation) !=
-                                  context_.incarnation;
-  }
+  void stop_voting();
+  // The same for an exit without a cluster stop, if `record` covers this process.
+  void record_exit(ExitRecord record);
+  void discard_exit_record() { record_exit({}); }
+  [[nodiscard]] const ExitRecord& get_exit_record() const { return state_.exit_record; }
   [[nodiscard]] bool is_saving_stop() const {
-    return state_.stopped_incarnation == context_.incarnation && (is_dirty_ || is_store_busy_);
+    return has_stopped(context_.incarnation) && (is_dirty_ || is_store_busy_);
   }
   [[nodiscard]] bool has_stopped_voter() const;  // See NodeReport.
 
@@ -53,10 +54,15 @@ class Acceptor {
   [[nodiscard]] const Status& get_disk_status() const { return disk_status_; }
 
  private:
+  [[nodiscard]] bool has_stopped(Incarnation incarnation) const {
+    return state_.stopped_incarnation == incarnation || state_.exit_record.covers(incarnation);
+  }
   void handle_loaded(VoterStateLoaded& loaded, TimePoint now);
   void handle_saved(const Status& status, TimePoint now);
   void record_disk_status(const Status& status, TimePoint now);
   void add_own_incarnation();
+  // Call it after each change of `state_` that the disk needs.
+  void record_change();
   void record_watermark(Epoch watermark);
   void handle_request(VoteRequest& request, NodeId proposer, TimePoint now);
   void record_promise(Ballot ballot, TimePoint now);

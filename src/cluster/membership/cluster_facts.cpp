@@ -1,12 +1,48 @@
 #include "cluster/membership/cluster_facts.h"
 
+#include "cluster/membership/succession.h"
+
 namespace tessdb {
+namespace {
+
+std::vector<Member> list_ready_successors(const View& view, const std::vector<NodeFacts>& nodes) {
+  std::vector<Member> successors;
+  for (NodeId node; node.value < nodes.size(); ++node.value) {
+    const NodeFacts& facts = nodes[node.value];
+    if (facts.report != nullptr && is_successor_ready(view, node, *facts.report)) {
+      successors.push_back({node, facts.incarnation});
+    }
+  }
+  return successors;
+}
+
+std::shared_ptr<const View> make_view_with_successors(const View& view,
+                                                      const std::vector<NodeFacts>& nodes,
+                                                      const std::vector<Member>& successors) {
+  if (successors.empty()) {
+    return nullptr;
+  }
+  auto result = std::make_shared<View>(view);
+  for (const Member successor : successors) {
+    replace_predecessor(*result, successor, *nodes[successor.node.value].report);
+  }
+  return result;
+}
+
+}  // namespace
 
 ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFacts> nodes)
-    : view_(view),
-      proposer_(proposer),
+    : chosen_view_(view),
       nodes_(std::move(nodes)),
+      successors_(list_ready_successors(view, nodes_)),
+      view_with_successors_(make_view_with_successors(view, nodes_, successors_)),
+      view_(successors_.empty() ? view : *view_with_successors_),
+      members_by_group_(view_.topology.group_count),
+      proposer_(proposer),
       evidence_{make_node_set(view.topology), true} {
+  for (const NodeId node : view_.topology.list_members()) {
+    members_by_group_[view_.topology.get_group(node).value].push_back(node);
+  }
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     const NodeReport* report = nodes_[index].report;
     const NodeId node{static_cast<std::uint16_t>(index)};
@@ -22,7 +58,7 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
       evidence_.stopped_voters.push_back(node);
     }
     for (const Member declared : report->declared_stopped) {
-      const Member* listed = find_member(view, declared.node);
+      const Member* listed = find_member(view_, declared.node);
       // A listed process that answers disproves the declaration.
       if (listed == nullptr ? declared.incarnation == Incarnation{}
                             : *listed == declared && find_report(declared) == nullptr) {
@@ -81,8 +117,14 @@ const WorkerReport& ClusterFacts::get_replication_report(Member member) const {
              : kEmptyReport;
 }
 
+bool ClusterFacts::awaits_successor(Member member) const {
+  return get_node(member.node).has_successor && find_member(successors_, member.node) == nullptr;
+}
+
 bool ClusterFacts::has_lost_memory(Member member) const {
-  return get_node(member.node).is_replaced || evidence_.declared_stopped[member.node.value] ||
+  const bool is_replaced = get_node(member.node).is_replaced && !awaits_successor(member) &&
+                           !contains_member(successors_, member);
+  return is_replaced || evidence_.declared_stopped[member.node.value] ||
          get_replication_report(member).has_lost_data;
 }
 
@@ -104,7 +146,7 @@ bool ClusterFacts::is_promotion_stalled(Member member) const {
 std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
   std::vector<Member> candidates;
-  for (const NodeId node : view_.topology.list_members(group_id)) {
+  for (const NodeId node : get_members(group_id)) {
     const Member process{node, get_node(node).incarnation};
     if (!group.witnesses.empty() && !contains_member(group.live, process) &&
         !may_have_discarded_log(view_, node) &&
@@ -142,7 +184,7 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
     return get_node(live.node).report != nullptr &&
            std::ranges::count(view_.excluded_processes, live.node) == 0;
   });
-  std::vector<NodeId> nodes = view_.topology.list_members(group_id);
+  std::vector<NodeId> nodes = get_members(group_id);
   std::erase_if(nodes, [&](NodeId node) {
     const bool is_unusable =
         find_log_state({node, get_node(node).incarnation}) >= min_unusable_state;
@@ -174,7 +216,7 @@ std::vector<NodeId> ClusterFacts::list_returning_replicas() const {
   };
   std::vector<NodeId> replicas;
   for (const GroupId group_id : list_offline_groups(view_)) {
-    std::vector<NodeId> nodes = view_.topology.list_members(group_id);
+    std::vector<NodeId> nodes = get_members(group_id);
     std::erase_if(nodes, [&](NodeId node) {
       const NodeReport* report = get_node(node).report;
       return report == nullptr || report->has_bad_disk || report->is_draining ||
@@ -233,8 +275,12 @@ bool ClusterFacts::has_restored_arbitrator_log(GroupId group_id) const {
 
 bool ClusterFacts::is_arbitrator_reading_logs() const {
   const NodeReport* report = find_next_arbitrator_report();
+  // A promotion needs the proof of a former witness too, which an early admission would remove.
+  const bool holds_log = std::ranges::any_of(view_.groups, [&](const GroupView& group) {
+    return contains_member(group.list_log_holders(), view_.arbitrator);
+  });
   // During a declaration, it must drop the logs of the discarded history before it can witness.
-  if (!is_arbitrator_witness(view_) && !view_.is_discarding_epochs) {
+  if (!holds_log && !view_.is_discarding_epochs) {
     return false;
   }
   if (report == nullptr) {
@@ -261,9 +307,9 @@ Responders ClusterFacts::get_responders() const {
   Responders responders(view_.topology);
   for (const Member process : processes_) {
     // The report of a listed incarnation may predate the view that admitted it.
-    const Member* listed = find_voter(view_, process.node);
+    const Member* listed = find_voter(chosen_view_, process.node);
     if ((listed != nullptr && *listed == process) || find_report(process)->is_voter) {
-      responders.add_process(view_, process);
+      responders.add_process(chosen_view_, process);
     }
   }
   return responders;

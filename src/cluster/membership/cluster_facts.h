@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "cluster/membership/node_report.h"
@@ -21,6 +22,8 @@ struct NodeFacts {
   bool has_just_connected = false;  // It was unreachable less than control_timeout ago.
   // A process answered that has not been able to use its disk since its start. It has no `report`.
   bool has_inaccessible_disk = false;
+  // The last process that answered, however long ago, has inherited the logs of the listed one.
+  bool has_successor = false;
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.
@@ -29,7 +32,13 @@ class ClusterFacts {
   // `nodes` is indexed by NodeId, and every report in it is well-formed.
   ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFacts> nodes);
 
+  // Returns the chosen view with each of get_successors() in the place of its predecessor.
   [[nodiscard]] const View& get_view() const { return view_; }
+  [[nodiscard]] const View& get_chosen_view() const { return chosen_view_; }
+  // Returns the processes that have restored the logs of listed ones after their orderly exits.
+  [[nodiscard]] const std::vector<Member>& get_successors() const { return successors_; }
+  // Returns true if the listed process `member` has exited, and its successor is not ready yet.
+  [[nodiscard]] bool awaits_successor(Member member) const;
   [[nodiscard]] NodeId get_proposer() const { return proposer_; }
   [[nodiscard]] const NodeFacts& get_node(NodeId node) const { return nodes_[node.value]; }
   // Returns the processes that answered, in node order.
@@ -74,6 +83,10 @@ class ClusterFacts {
   // reading its logs.
   [[nodiscard]] Member get_arbitrator() const;
 
+  // Like Topology::list_members, which is too slow to be called for each group of a large cluster.
+  [[nodiscard]] const std::vector<NodeId>& get_members(GroupId group) const {
+    return members_by_group_[group.value];
+  }
   // Returns the voters that answered.
   [[nodiscard]] Responders get_responders() const;
   [[nodiscard]] const RecoveryEvidence& get_recovery_evidence() const { return evidence_; }
@@ -91,9 +104,13 @@ class ClusterFacts {
   // Returns true until that process has reported which logs of the view's arbitrator it has.
   [[nodiscard]] bool is_arbitrator_reading_logs() const;
 
-  const View& view_;
-  NodeId proposer_;
+  const View& chosen_view_;
   std::vector<NodeFacts> nodes_;
+  std::vector<Member> successors_;
+  std::shared_ptr<const View> view_with_successors_;  // nullptr if there are none.
+  const View& view_;
+  std::vector<std::vector<NodeId>> members_by_group_;
+  NodeId proposer_;
   std::vector<Member> processes_;
   RecoveryEvidence evidence_;
 };

@@ -49,7 +49,7 @@ class ConnectedSetSelector {
   void initialize_health(const std::vector<Member>& members) {
     for (const Member member : members) {
       NodeHealth& health = health_[member.node.value];
-      if (facts_.has_lost_memory(member)) {
+      if (facts_.has_lost_memory(member) || facts_.awaits_successor(member)) {
         health.fault = Fault::kStopped;
       } else if (facts_.is_promotion_stalled(member)) {
         health.fault = Fault::kUnreachable;
@@ -77,7 +77,10 @@ class ConnectedSetSelector {
       if (listed == nullptr || *listed != suspicion.suspect || !is_link_used(reporter, *listed)) {
         continue;
       }
-      if (node == kArbitratorId || !health_[node.value].is_connected) {
+      // The report outlasts a change of witnesses, after which the suspect delays only its peers.
+      const bool is_harmless =
+          suspicion.fault == Fault::kSlow && !shares_ack_set(reporter, *listed);
+      if (node == kArbitratorId || !health_[node.value].is_connected || is_harmless) {
         raise_fault(node, suspicion.fault);
       } else if (contains_member(view_.get_group(node).live, *listed)) {
         // The suspect answers, so it has not stopped.
@@ -106,6 +109,12 @@ class ConnectedSetSelector {
     const auto [lower, higher] = std::minmax(first, second);
     return lower.node != kArbitratorId ||
            contains_member(view_.get_group(higher.node).witnesses, facts_.get_arbitrator());
+  }
+
+  [[nodiscard]] bool shares_ack_set(Member first, Member second) const {
+    return std::ranges::any_of(view_.groups, [&](const GroupView& group) {
+      return contains_members(group.get_ack_set(), {first, second});
+    });
   }
 
   void raise_fault(NodeId node, Fault fault) {

@@ -7,7 +7,7 @@
 namespace tessdb {
 namespace {
 
-// A declaration cannot replace the last disk of a group.
+// A declaration cannot replace the last disk of a group, and an empty disk does not either.
 bool has_process_of_each_group(const ClusterFacts& facts) {
   std::set<GroupId> groups;
   for (const GroupId group : list_offline_groups(facts.get_view())) {
@@ -16,7 +16,7 @@ bool has_process_of_each_group(const ClusterFacts& facts) {
     }
   }
   for (const Member process : facts.get_processes()) {
-    if (process.node != kArbitratorId) {
+    if (process.node != kArbitratorId && !facts.find_report(process)->has_replaced_disk) {
       groups.insert(facts.get_view().topology.get_group(process.node));
     }
   }
@@ -52,16 +52,15 @@ Blocker describe_silent_witnesses(const ClusterFacts& facts) {
   const auto has_answered = [&](Member member) { return facts.find_report(member) != nullptr; };
   for (const GroupId id : view.topology.list_groups()) {
     const GroupView& group = view.groups[id.value];
-    Blocker blocker{fmt::format("only the witnesses of group {} may have its last commits", id),
-                    {},
-                    has_process_of_each_group(facts)};
+    std::vector<NodeId> awaited_nodes;
     for (const Member witness : group.witnesses) {
       if (!facts.has_lost_memory(witness)) {
-        blocker.awaited_nodes.push_back(witness.node);
+        awaited_nodes.push_back(witness.node);
       }
     }
-    if (!blocker.awaited_nodes.empty() && std::ranges::none_of(group.get_ack_set(), has_answered)) {
-      return blocker;
+    if (!awaited_nodes.empty() && std::ranges::none_of(group.get_ack_set(), has_answered)) {
+      return {fmt::format("only the witnesses of group {} may have its last commits", id),
+              std::move(awaited_nodes), has_process_of_each_group(facts)};
     }
   }
   return {};
@@ -205,16 +204,22 @@ std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
     if (is_awaited && listed != nullptr && contains_member(running_processes, *listed)) {
       return {};
     }
-    // The next step of the recovery would wait for another listed node that does not answer. It
-    // does not wait for a sealed group, whose disks have the only copy of its rows.
-    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr &&
-                       (node == kArbitratorId || !status.view->get_group(node).is_sealed()))) {
+    // The disks of a sealed group have the only copy of its rows, so they must not be given up.
+    if (node != kArbitratorId && status.view->get_group(node).is_sealed()) {
+      continue;
+    }
+    // The next step of the recovery would wait for another listed node that does not answer.
+    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr)) {
       nodes.push_back(node);
     }
   }
+  const auto is_named = [&](NodeId node) { return std::ranges::count(nodes, node) > 0; };
+  if (std::ranges::none_of(status.awaited_nodes, is_named)) {
+    return {};
+  }
   // The command needs a receiver: a running data node that it does not name.
   const auto can_receive = [&](Member process) {
-    return process.node != kArbitratorId && std::ranges::count(nodes, process.node) == 0;
+    return process.node != kArbitratorId && !is_named(process.node);
   };
   return std::ranges::any_of(running_processes, can_receive) ? nodes : std::vector<NodeId>();
 }
@@ -240,8 +245,10 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
   }
   std::string text = fmt::format(
       "The votes of {} no longer count.\n"
-      "A later view that only these processes know is lost, with every commit made in it. If any "
-      "of them still runs, two clusters may serve at once.",
+      "A later view that only these processes know is lost, with every commit made in it. The "
+      "status of the last epochs may become `unknown`; `tessdb outcome` then tells whether a "
+      "transaction is present. If any of these processes "
+      "still runs, two clusters may serve at once.",
       describe_processes(nodes));
   for (std::size_t index = 0; index < view.groups.size(); ++index) {
     const std::vector<Member> replicas = view.groups[index].get_replicas();

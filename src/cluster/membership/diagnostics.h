@@ -23,7 +23,7 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts);
 std::string describe_return(const View& view, NodeId node, const NodeReport& report);
 
 // Returns the arguments of the declaration that ends the wait of `status`, or nothing if none does
-// or if an awaited process is among `running_processes`.
+// or if an awaited process is among `running_processes`. It never names a node of a sealed group.
 std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
                                           const std::vector<Member>& running_processes);
 

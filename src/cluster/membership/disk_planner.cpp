@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/readiness.h"
+
 namespace tessdb {
 namespace {
 
@@ -35,10 +37,9 @@ void plan_group_disks(ViewDraft& draft, GroupView& group) {
 }  // namespace
 
 bool can_take_over(const ViewDraft& draft, Member peer) {
-  const NodeReport* report = draft.get_facts().find_report(peer);
-  return draft.is_connected(peer) && report->has_complete_memory && report->has_complete_disk &&
-         !report->has_bad_disk &&
-         !contains_member(draft.get_facts().get_view().get_group(peer.node).bad_disks, peer);
+  const ClusterFacts& facts = draft.get_facts();
+  return draft.is_connected(peer) &&
+         check_replica(facts.get_view(), peer, *facts.find_report(peer)) == Readiness::kReady;
 }
 
 void plan_bad_disks(ViewDraft& draft) {

@@ -1,5 +1,7 @@
 #include "cluster/membership/heartbeat_exchange.h"
 
+#include <spdlog/spdlog.h>
+
 #include "protocol/admin_messages.h"
 
 namespace tessdb {
@@ -61,6 +63,8 @@ TimePoint HeartbeatExchange::poll(TimePoint now) {
     quorum_time_ = std::max(quorum_time_, direct_quorum_time_);
   }
   if (is_due) {
+    update_link_delay(now);
+    update_loss_rate();
     next_probe_time_ = now + kControlHeartbeatInterval;
     ++interval_count_;
     const NodeSet targets = choose_periodic_targets(now);
@@ -118,6 +122,8 @@ void HeartbeatExchange::handle_reply(Member sender, Heartbeat& reply, TimePoint 
   loss_detector_.record_reply(
       sender.node, {probe_time, lost_packet_count, reply.was_stalled, reply.report.has_lossy_link},
       now);
+  loss_rate_.record_reply(sender.node, lost_packet_count, reply.loss_parts_per_million / 1e6);
+  slow_link_detector_.record_reply(sender.node, now - probe_time, reply.link_delay);
   links_[sender.node.value].may_reconnect = true;
   peers_.record_reply(sender, probe_time, now);
   peers_.record_report(sender, reply, now);
@@ -184,7 +190,7 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
   const std::optional<View>& view = peers_.get_view();
   const bool is_settled = view && !is_supervising(now) && is_leader_working(now) &&
                           !loss_detector_.needs_sampling(now) &&
-                          get_node_state(*view, {self, context_.incarnation}) == NodeState::kLive;
+                          (!has_slow_link() || self == kArbitratorId) && is_live();
   NodeSet targets = is_settled ? make_node_set(topology) : list_report_receivers(now);
   if (is_settled) {
     targets[view->leader.value] = true;
@@ -202,6 +208,7 @@ NodeSet HeartbeatExchange::choose_periodic_targets(TimePoint now) {
     targets[node.value] = true;
   }
   loss_detector_.set_sampled_peers(std::move(sampled_peers));
+  add_near_peers(targets);
   add_unanswered_peers(targets);
   const std::vector<NodeId> processes = topology.list_processes();
   targets[processes[(self.value + interval_count_) % processes.size()].value] = true;
@@ -230,6 +237,60 @@ std::vector<NodeId> HeartbeatExchange::choose_sampled_peers(TimePoint now) const
   });
   nodes.resize(std::min(nodes.size(), LossDetector::kRequiredPeerCount));
   return nodes;
+}
+
+bool HeartbeatExchange::is_live() const {
+  const std::optional<View>& view = peers_.get_view();
+  return view &&
+         get_node_state(*view, {context_.self.node, context_.incarnation}) == NodeState::kLive;
+}
+
+void HeartbeatExchange::update_link_delay(TimePoint now) {
+  const bool was_slow = has_slow_link();
+  slow_link_detector_.finish_interval(interval_count_ == 0 ? Duration{} : now - next_probe_time_,
+                                      is_live(), now);
+  const Duration delay = slow_link_detector_.get_link_delay().value_or(Duration{});
+  // The arbitrator's few links carry every commit while it witnesses.
+  if (slow_link_detector_.get_link_delay() && context_.self.node != kArbitratorId) {
+    context_.transport.report_link_delay(delay, now);
+  }
+  // The arbitrator may be remote by design.
+  if (has_slow_link() && !was_slow && context_.self.node != kArbitratorId) {
+    spdlog::warn("this host's link is slow: the round trip to the nearest process takes {:.1f} ms",
+                 delay / 1.0ms);
+  }
+  context_.metrics
+      .get_gauge("link_delay_microseconds", "Median round trip to the nearest other process")
+      .set(delay / 1us);
+}
+
+void HeartbeatExchange::update_loss_rate() {
+  const bool was_confirmed = loss_rate_.is_confirmed();
+  loss_rate_.finish_interval(loss_detector_.is_lossy());
+  if (loss_rate_.is_confirmed() && !was_confirmed) {
+    spdlog::warn("this host's network loses packets on several paths, about {:.1f}% of them",
+                 100 * loss_rate_.get_loss_rate());
+  }
+}
+
+void HeartbeatExchange::add_near_peers(NodeSet& targets) {
+  const std::optional<View>& view = peers_.get_view();
+  if (!view || !slow_link_detector_.needs_near_peers()) {
+    return;
+  }
+  const NodeId self = context_.self.node;
+  std::vector<NodeId> nodes = view->topology.list_members();
+  std::erase_if(nodes, [&](NodeId node) {
+    return node == self || find_member(view->get_group(node).live, node) == nullptr;
+  });
+  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+    return std::pair(view->topology.get_description(node).failure_domain !=
+                         view->topology.get_description(self).failure_domain,
+                     std::abs(node.value - self.value));
+  });
+  for (const NodeId node : slow_link_detector_.choose_near_peers(std::move(nodes))) {
+    targets[node.value] = true;
+  }
 }
 
 // Members of the view take precedence. The supervisors watch for the return of an absent node that
@@ -291,6 +352,9 @@ Heartbeat HeartbeatExchange::make_heartbeat(TimePoint now) {
                       .time = now - *start_time_,
                       .has_undecided_vote = peers_.get_self().has_undecided_vote,
                       .was_stalled = loss_detector_.was_stalled(now),
+                      .link_delay = slow_link_detector_.get_link_delay(),
+                      .loss_parts_per_million = static_cast<std::uint32_t>(
+                          1e6 * std::min(1.0, loss_rate_.get_loss_rate())),
                       .report = peers_.get_self().report};
   if (view) {
     heartbeat.declaration_views = view->declaration_views;

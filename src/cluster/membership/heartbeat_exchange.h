@@ -1,7 +1,9 @@
 #pragma once
 
 #include "cluster/membership/loss_detector.h"
+#include "cluster/membership/loss_rate_meter.h"
 #include "cluster/membership/peer_table.h"
+#include "cluster/membership/slow_link_detector.h"
 
 namespace tessdb {
 
@@ -32,7 +34,10 @@ class HeartbeatExchange {
   [[nodiscard]] bool is_supervising(TimePoint now) const;
   // Returns true if the evidence of a quorum is older than it is without a fault.
   [[nodiscard]] bool is_quorum_evidence_stale(TimePoint now) const;
-  [[nodiscard]] bool has_lossy_link() const { return loss_detector_.is_lossy(); }
+  [[nodiscard]] bool has_lossy_link() const {
+    return loss_detector_.is_lossy() && loss_rate_.is_confirmed();
+  }
+  [[nodiscard]] bool has_slow_link() const { return slow_link_detector_.is_slow(); }
   // Returns the time at which the evidence of a connected quorum expires.
   [[nodiscard]] TimePoint get_quorum_deadline() const {
     return quorum_time_ + settings_.get_quorum_timeout();
@@ -54,6 +59,10 @@ class HeartbeatExchange {
   [[nodiscard]] NodeSet list_report_receivers(TimePoint now) const;
   NodeSet choose_periodic_targets(TimePoint now);
   [[nodiscard]] std::vector<NodeId> choose_sampled_peers(TimePoint now) const;
+  [[nodiscard]] bool is_live() const;
+  void update_link_delay(TimePoint now);
+  void update_loss_rate();
+  void add_near_peers(NodeSet& targets);
   void add_unanswered_peers(NodeSet& targets) const;
   void reset_link(NodeId node, TimePoint now);
   void send_probes(const NodeSet& targets, TimePoint now);
@@ -71,6 +80,8 @@ class HeartbeatExchange {
   TimePoint proposer_time_ = TimePoint::min();       // Of the last probe that a proposer answered.
   std::vector<Link> links_;                          // Indexed by NodeId.
   LossDetector loss_detector_;
+  LossRateMeter loss_rate_{settings_};
+  SlowLinkDetector slow_link_detector_{settings_};
   Metric& heartbeat_counter_;
 };
 

@@ -25,6 +25,38 @@ std::optional<Epoch> find_last_entered_epoch(const ClusterFacts& facts) {
   return epoch;
 }
 
+// Precondition: find_last_entered_epoch has a result.
+ForkBounds collect_fork_bounds(const ClusterFacts& facts, const HistoryFork& fork) {
+  const View& view = facts.get_view();
+  // It replaces what a group cannot report. The other groups limit it, because it may have come
+  // from the leader of the other history.
+  Epoch watermark;
+  for (const Member process : facts.get_processes()) {
+    if (const Epoch reported = facts.find_report(process)->watermark;
+        !may_have_discarded_log(view, process.node) && reported.generation == fork.generation) {
+      watermark = std::max(watermark, reported);
+    }
+  }
+  ForkBounds bounds;
+  for (const GroupView& group : view.groups) {
+    const bool has_recent_seal = group.is_sealed() && group.seal.value().epoch > watermark;
+    ForkBounds own = has_recent_seal ? kUnknownForkBounds : ForkBounds{};
+    for (const Member member : group.live) {
+      own.merge(facts.get_replication_report(member).fork_bounds);
+    }
+    if (own.last_common_epoch == Epoch{}) {
+      own.last_common_epoch = watermark;
+    }
+    // A group that has just returned had no commit in the epochs of its outage.
+    if (group.seal) {
+      own.last_common_epoch =
+          std::max(own.last_common_epoch, std::min(watermark, group.seal->resume_epoch));
+    }
+    bounds.merge(own);
+  }
+  return bounds;
+}
+
 std::ptrdiff_t count_disks(const ClusterFacts& facts, const GroupView& group,
                            KeptEpochState state) {
   return std::ranges::count_if(group.list_counted_disks(), [&](Member member) {
@@ -56,6 +88,11 @@ Epoch raise_kept_epoch(const ClusterFacts& facts, Epoch kept) {
 
 }  // namespace
 
+bool keeps_only_common_epochs(const View& view) {
+  const HistoryFork* fork = find_open_fork(view);
+  return fork != nullptr && fork->bounds && fork->bounds->has_other_view;
+}
+
 // Any data node may have served through a declaration of its own, even if it is no quorum.
 void record_declaration(const ClusterFacts& facts, View& next) {
   const auto is_declared = [&](NodeId node) -> bool {
@@ -72,7 +109,9 @@ void plan_discarded_epochs(ViewDraft& draft) {
   View& next = draft.get_next_view();
   record_declaration(facts, next);
   if (facts.may_discard_views()) {
-    next.is_discarding_epochs = true;
+    if (!std::exchange(next.is_discarding_epochs, true)) {
+      next.forks.push_back({next.get_generation(), facts.get_view().number, next.number});
+    }
     for (const NodeId node : facts.get_view().topology.list_processes()) {
       if ((facts.get_node(node).report == nullptr ||
            facts.get_recovery_evidence().declared_stopped[node.value]) &&
@@ -85,6 +124,9 @@ void plan_discarded_epochs(ViewDraft& draft) {
     }
     return;
   }
+  if (keeps_only_common_epochs(next)) {
+    return;
+  }
   // The copy of an admitted node is of the epoch after the kept one.
   if (next.last_kept_epoch && std::ranges::any_of(list_live_nodes(next), [&](Member member) {
         return !next.get_group(member.node).is_promoting &&
@@ -95,16 +137,40 @@ void plan_discarded_epochs(ViewDraft& draft) {
   if (!next.is_discarding_epochs || draft.has_cause()) {
     return;
   }
-  const std::optional<Epoch> kept = next.last_kept_epoch
-                                        ? raise_kept_epoch(facts, *next.last_kept_epoch)
-                                        : find_last_entered_epoch(facts);
+  std::optional<Epoch> kept = next.last_kept_epoch ? raise_kept_epoch(facts, *next.last_kept_epoch)
+                                                   : find_last_entered_epoch(facts);
+  if (const HistoryFork* fork = find_open_fork(next); kept && fork != nullptr && !fork->bounds) {
+    const ForkBounds bounds = collect_fork_bounds(facts, *fork);
+    if (bounds.has_other_view) {
+      kept = bounds.last_common_epoch.generation == fork->generation ? bounds.last_common_epoch
+                                                                     : get_last_restart_epoch(next);
+    }
+    next.forks.back().bounds = bounds;
+  }
   if (kept && std::exchange(next.last_kept_epoch, kept) != kept) {
     draft.add_cause(fmt::format("the generation ends with epoch {}", *kept));
   }
 }
 
+void close_fork(View& next, Epoch watermark, Epoch restart_epoch) {
+  if (const HistoryFork* fork = find_open_fork(next); fork == nullptr || fork->bounds) {
+    return;
+  }
+  if (restart_epoch <= watermark) {
+    next.forks.pop_back();
+  } else {
+    next.forks.back().bounds = {watermark, /*has_unconfirmed_writes=*/true};
+  }
+}
+
 bool is_kept_epoch_synced(const ClusterFacts& facts) {
   const std::optional<Epoch>& kept = facts.get_view().last_kept_epoch;
+  // Waiting would not help then. The recovery falls back to the watermark if it must.
+  if (kept && keeps_only_common_epochs(facts.get_view()) &&
+      (kept->generation < facts.get_view().get_generation() ||
+       raise_kept_epoch(facts, *kept) != *kept)) {
+    return true;
+  }
   return kept && raise_kept_epoch(facts, *kept) == *kept &&
          std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
            if (group.is_offline()) {

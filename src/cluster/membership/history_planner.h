@@ -15,7 +15,15 @@ void plan_discarded_epochs(ViewDraft& draft);
 // Returns true if that cluster recovery can start without losing anything in memory.
 bool is_kept_epoch_synced(const ClusterFacts& facts);
 
+// For a cluster recovery that interrupts the declaration before a view has the bounds of its fork.
+// The `watermark` of the remaining disks has not advanced since the fork.
+void close_fork(View& next, Epoch watermark, Epoch restart_epoch);
+
 // Records in `next`, the successor of the view of `facts`, which declarations it depends on.
 void record_declaration(const ClusterFacts& facts, View& next);
+
+// Returns true if a declaration must end the generation at an epoch that both histories have, even
+// if that precedes the seal of a group. See ForkBounds::has_other_view.
+bool keeps_only_common_epochs(const View& view);
 
 }  // namespace tessdb

@@ -52,6 +52,20 @@ void LinkProber::install_view(const View& view) {
            (live == nullptr ? !is_broken(entry.second) : !contains_member(previous, *live)) ||
            (view.live_since[context_.self.node.value] == view.number);
   });
+  // A promotion does not wait for working links, and these may still be in the backoff of the
+  // node's absence. The holders of the group's log have used theirs already.
+  for (const GroupView& group : view.groups) {
+    if (!group.is_promoting || group.live.empty() || previous.empty()) {
+      continue;
+    }
+    if (const Member member = group.live.front();
+        !contains_member(previous, member) && member.node != context_.self.node &&
+        find_member(group.list_log_holders(), context_.self.node) == nullptr) {
+      for (std::uint32_t index = 0; index < view.topology.get_worker_count(member.node); ++index) {
+        context_.transport.reset_link(get_worker_endpoint(member.node, index));
+      }
+    }
+  }
 }
 
 bool LinkProber::is_broken(const Link& link) const {

@@ -116,6 +116,33 @@ bool LocalReplica::install_provisional_view(const View& view) {
   return true;
 }
 
+void LocalReplica::start_fenced_fetch(const View& view) {
+  if (is_fencing_ && view.topology.get_worker_count(self_.node) == context_.get_worker_count()) {
+    install_restore_view(view);
+  }
+}
+
+void LocalReplica::inherit_logs(const ExitRecord& record) {
+  workers_.inherit_logs(record);
+  durability_.inherit_epochs(record.announced_epoch, record.durable_epoch);
+}
+
+// The workers contact no peer until a view lists this process, with its worker count.
+void LocalReplica::start_inherited_restore(const View& view) {
+  if (installed_view_ == ViewNumber{} && restore_view_ != view.number) {
+    View local_view = view;
+    local_view.topology.nodes[self_.node.value].description.worker_count =
+        context_.get_worker_count();
+    install_restore_view(local_view);
+  }
+}
+
+void LocalReplica::install_restore_view(const View& view) {
+  if (installed_view_ == ViewNumber{} && std::exchange(restore_view_, view.number) != view.number) {
+    workers_.install_view(view);
+  }
+}
+
 void LocalReplica::start_fence(const View& view) {
   if (std::exchange(is_fencing_, true)) {
     return;
@@ -140,6 +167,8 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   report.has_complete_memory = has_complete_memory_;
   report.has_complete_disk = has_complete_memory_ && durability_.is_durable_replica(self_.node);
   report.has_bad_disk |= durability_.has_unhealthy_disk(self_.node);
+  update_slow_disk(view, now);
+  report.has_bad_disk |= is_disk_too_slow_;
   // A new leader lists no unhealthy disk at first, and the group would return at once.
   report.has_bad_disk |= group.is_offline() && (durability_.has_disk_error() ||
                                                 durability_.is_watermark_sync_overdue(now));
@@ -155,11 +184,15 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
     durable_epoch_time_ = now;
   }
   report.blocks_durable_epoch =
-      report.has_bad_disk &&
-      now - durable_epoch_time_ > context_.config.durability.max_durable_lag * 4 / 5;
+      is_disk_too_slow_ ||
+      (report.has_bad_disk &&
+       now - durable_epoch_time_ > context_.config.durability.max_durable_lag * 4 / 5);
   if (view.last_kept_epoch) {
     report.kept_epoch_state =
         find_kept_epoch_state(durability_.get_disk_summary(), *view.last_kept_epoch);
+  } else if (view.is_discarding_epochs) {
+    report.watermark = std::max(durability_.get_epochs().watermark,
+                                durability_.get_disk_summary().value_or(DiskSummary{}).watermark);
   }
   durability_.report_copies(view, report.placement, now);
   if (is_fencing_ && workers_.is_fenced(view.number)) {
@@ -182,6 +215,28 @@ void LocalReplica::fill_status(NodeStatus& status, TimePoint now) const {
   if (status.is_serving) {
     describe_disk_faults(durability_, status);
   }
+}
+
+// If many groups have slow disks, taking each offline would cost more than the refusal of writes.
+void LocalReplica::update_slow_disk(const View& view, TimePoint now) {
+  const DurabilitySettings& settings = context_.config.durability;
+  const GroupView& group = view.get_group(self_.node);
+  const bool had_slow_sync = slow_sync_time_ > now - settings.disk_timeout;
+  if (durability_.get_watermark_sync_age(now) > settings.max_durable_lag / 8) {
+    slow_sync_start_time_ = had_slow_sync ? slow_sync_start_time_ : now;
+    slow_sync_time_ = now;
+  }
+  const EpochUpdate& epochs = durability_.get_epochs();
+  const bool is_lag_near_limit =
+      epochs.durable.generation == epochs.announced.generation &&
+      settings.epoch_interval *
+              static_cast<std::int64_t>(epochs.announced.number - epochs.durable.number) >
+          settings.max_durable_lag * 9 / 10;
+  const bool is_only_cause =
+      group.live == std::vector{self_} && has_complete_memory_ &&
+      now - slow_sync_start_time_ > settings.max_durable_lag / 2 &&
+      durability_.count_slow_groups() <= std::max<std::size_t>(1, view.groups.size() / 4);
+  is_disk_too_slow_ = had_slow_sync && (is_disk_too_slow_ || (is_lag_near_limit && is_only_cause));
 }
 
 void LocalReplica::record_removal(NodeId node, TimePoint now) {

@@ -29,13 +29,11 @@ class LocalReplica {
   bool install_provisional_view(const View& view);
   // Passes `view` to the fenced workers of a restarted process. They then read their witness files,
   // and its replicas fetch the records that their disks lack.
-  void start_fenced_fetch(const View& view) {
-    if (is_fencing_ && installed_view_ == ViewNumber{} &&
-        view.topology.get_worker_count(self_.node) == context_.get_worker_count() &&
-        std::exchange(fetching_view_, view.number) != view.number) {
-      workers_.install_view(view);
-    }
-  }
+  void start_fenced_fetch(const View& view);
+  // Call it before the first view, and again with an empty `record` to withdraw it.
+  void inherit_logs(const ExitRecord& record);
+  // Passes `view`, which lists a predecessor, to the workers, so that they restore its logs.
+  void start_inherited_restore(const View& view);
   void set_serving(const ServingUpdate& update) { workers_.set_serving(update); }
   // Stops serving, acknowledging and making epochs durable until the view after `view`.
   void start_fence(const View& view);
@@ -55,6 +53,9 @@ class LocalReplica {
     std::uint64_t total_bytes = 0;
   };
 
+  // Passes `view` to the workers only, unless they have it or an installed one.
+  void install_restore_view(const View& view);
+  void update_slow_disk(const View& view, TimePoint now);
   void record_removal(NodeId node, TimePoint now);
   void record_replication(const GroupView& group, WorkerReport& replication, TimePoint now);
   TimePoint hold_learners(const View& view, NodeReport& report, TimePoint now);
@@ -68,10 +69,15 @@ class LocalReplica {
   FlapDamper flap_damper_;
   ViewNumber placed_view_;
   ViewNumber installed_view_;
-  ViewNumber fetching_view_;
+  ViewNumber restore_view_;
   Term stalled_learner_term_;
   Epoch durable_epoch_;
   TimePoint durable_epoch_time_;  // When it last changed, or the node last lacked complete memory.
+  // The start and the latest time of a series of slow syncs.
+  TimePoint slow_sync_start_time_;
+  TimePoint slow_sync_time_ = TimePoint::min();
+  // This last replica's disk works, but cannot keep the durable epoch within max_durable_lag.
+  bool is_disk_too_slow_ = false;
   bool has_complete_memory_ = false;
   bool is_fencing_ = false;
   CopyProgress copy_;

@@ -1,7 +1,5 @@
 #include "cluster/membership/loss_detector.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace tessdb {
@@ -136,8 +134,6 @@ void LossDetector::update_diagnosis(TimePoint now) {
   if (lossy_path_count < std::min(kRequiredPeerCount, peer_count_)) {
     is_lossy_ = is_lossy_ && !are_sampled_paths_lossless(now);
   } else if (!std::exchange(is_lossy_, true)) {
-    spdlog::warn("this host's network loses packets on the paths to {} processes",
-                 lossy_path_count);
     for (auto& [peer, path] : paths_) {
       path.lossless_reply_count = 0;
     }

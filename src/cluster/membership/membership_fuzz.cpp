@@ -3,6 +3,7 @@
 
 #include "cluster/membership/diagnostics.h"
 #include "cluster/membership/test_facts.h"
+#include "cluster/membership/view_delta.h"
 #include "cluster/membership/voter_file.h"
 #include "common/errors.h"
 #include "protocol/admin_messages.h"
@@ -23,6 +24,15 @@ void check_voter_file(ByteView input) {
     const Result<VoterRecord> decoded = decode_voter_file(encode_voter_file(*record));
     TESSDB_CHECK(!decoded.is_ok() || encode_to_string(*decoded) == encode_to_string(*record));
   }
+}
+
+void expand_delta(ByteView input) {
+  static const View view = TestFacts(32, 2).get_view();
+  ViewBroadcast broadcast(view, ChosenView{{view, std::string(4 * kKiB, 'c')}});
+  ByteView frames = broadcast.get_frame(/*has_base=*/true);
+  ViewDelta delta = decode<ViewDelta>(consume_frame(frames).value().payload).value();
+  delta.bytes = input;
+  std::ignore = expand_view_delta(view, delta);
 }
 
 void plan_views(ByteView input) {
@@ -56,6 +66,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   check_round_trip<AdminRequest>(input);
   check_round_trip<NodeStatus>(input);
   check_round_trip<LoadReport>(input);
+  check_round_trip<ViewDelta>(input);
+  expand_delta(input);
   check_voter_file(input);
   plan_views(input);
   return 0;

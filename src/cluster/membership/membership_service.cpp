@@ -3,10 +3,26 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/membership/diagnostics.h"
+#include "cluster/membership/succession.h"
 #include "cluster/membership/takeover_status.h"
+#include "cluster/membership/view_delta.h"
 #include "cluster/membership/view_metrics.h"
 
 namespace tessdb {
+namespace {
+
+// In a cluster of one group, a slow link delays no other, and may lead to a remote replica.
+bool has_better_link(const View& view, const NodeReport& peer, const NodeReport& self) {
+  return !peer.has_lossy_link &&
+         (self.has_lossy_link ||
+          (self.has_slow_link && !peer.has_slow_link && !has_one_unsealed_group(view)));
+}
+
+bool has_bad_arbitrator_disk(const NodeReport& report) {
+  return report.has_bad_disk || report.cannot_sync_votes || report.replication.has_bad_witness_disk;
+}
+
+}  // namespace
 
 MembershipService::MembershipService(const ActorContext& context, ControlDurability* durability)
     : context_(context),
@@ -91,7 +107,10 @@ TimePoint MembershipService::poll(TimePoint now) {
     deadline = std::min(deadline, update_report(now));
     exit_if_retired();
     exit_if_rejected(now);
-    update_ack_set_contact(now);
+    if (replica_ && get_view()) {
+      ack_set_contact_.update_contact(*get_view(), {context_.self.node, context_.incarnation},
+                                      peers_.get_self().report, now);
+    }
   }
   update_serving(now);
   arbitrator_gauge_.set(peers_.get_fault(kArbitratorId) == Fault::kNone);
@@ -104,10 +123,14 @@ void MembershipService::publish_view(Proposal chosen, TimePoint now) {
   ChosenView message{std::move(chosen)};
   const Topology& topology = message.proposal.view.topology;
   context_.learn_addresses(topology);
+  const View& base = get_view() ? *get_view() : message.proposal.view;
+  ViewBroadcast broadcast(base, message);
   for (NodeId node; node.value < topology.nodes.size(); ++node.value) {
     if (node != context_.self.node &&
         (topology.has_process(node) || get_topology().has_process(node))) {
-      context_.transport.send(get_control_endpoint(node), message);
+      broadcast.send_to(context_.transport, node,
+                        node.value < peers_.get_peers().size() &&
+                            peers_.get_peer(node).report.view == base.number);
     }
   }
   handle_chosen_view(std::move(message.proposal), now);
@@ -133,6 +156,15 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
   fill_takeover_status(report.replication, status);
   if (replica_) {
     replica_->fill_status(status, now);
+  } else if (report.replication.has_bad_witness_disk && get_view() &&
+             is_arbitrator_witness(*get_view())) {
+    status.is_blocked = true;
+    status.reason =
+        "the arbitrator's disk is full, fails or stalls, and the groups with absent nodes stop "
+        "once their logs have filled its memory";
+  }
+  if (replica_ && report.has_slow_link && status.state != NodeState::kLive) {
+    status.reason = "the node's link is slow";
   }
   if (replica_ && status.state == NodeState::kLive && !report.has_complete_memory) {
     // After a cluster recovery, a durable epoch shows that every primary serves.
@@ -264,6 +296,7 @@ void MembershipService::start_if_ready(TimePoint now) {
   if (const std::optional<Proposal>& chosen = acceptor_.get_chosen()) {
     spdlog::info("the disk holds view {} of cluster {:016x}", chosen->view.number,
                  chosen->view.cluster_id);
+    pass_exit_record_to_workers();
     install_view(chosen->view, now);
   } else if (replica_) {
     const std::optional<DiskSummary> summary = replica_->get_durability().get_disk_summary();
@@ -274,6 +307,25 @@ void MembershipService::start_if_ready(TimePoint now) {
   }
   is_ready_ = true;
   next_rejection_check_ = now + context_.config.membership.get_quorum_timeout();
+}
+
+void MembershipService::pass_exit_record_to_workers() {
+  if (replica_) {
+    replica_->inherit_logs(get_exit_record());
+  } else {
+    witness_workers_->inherit_logs(get_exit_record());
+  }
+}
+
+void MembershipService::update_predecessors(NodeReport& report) {
+  const ExitRecord& record = get_exit_record();
+  if (!record.incarnations.empty() && !record.covers(context_.incarnation) &&
+      (get_state() != NodeState::kJoining || report.replication.lacks_inherited_log)) {
+    acceptor_.discard_exit_record();
+    pass_exit_record_to_workers();
+  }
+  report.predecessors = record.incarnations;
+  std::erase(report.predecessors, context_.incarnation);
 }
 
 void MembershipService::exit_if_retired() {
@@ -340,6 +392,9 @@ void MembershipService::update_replica(TimePoint now) {
   replica_->install_view(
       view, has_log_source && (has_quorum(now) || has_arbitrator_log) && !replica_->is_fencing(),
       now);
+  if (is_successor(view, context_.self.node, peers_.get_self().report)) {
+    replica_->start_inherited_restore(view);
+  }
 }
 
 TimePoint MembershipService::update_report(TimePoint now) {
@@ -351,6 +406,9 @@ TimePoint MembershipService::update_report(TimePoint now) {
                     .declared_stopped = intent_.declared_stopped,
                     .min_restart_epoch = intent_.min_restart_epoch,
                     .requested_version = intent_.requested_version};
+  report.site_change = intent_.site_change;
+  report.subscription_term = intent_.subscription_term;
+  report.has_slow_link = heartbeats_.has_slow_link();
   report.has_stopped_voter = acceptor_.has_stopped_voter();
   report.has_replaced_disk = acceptor_.has_replaced_disk();
   report.cannot_sync_votes = acceptor_.is_save_overdue(now);
@@ -372,18 +430,20 @@ TimePoint MembershipService::update_report(TimePoint now) {
   }
   if (get_view() && replica_) {
     report.yields_to_peer =
-        report.has_lossy_link &&
         std::ranges::any_of(get_view()->get_group(context_.self.node).live, [&](Member member) {
           return member.node != context_.self.node &&
-                 !peers_.get_peer(member.node).report.has_lossy_link;
+                 has_better_link(*get_view(), peers_.get_peer(member.node).report, report);
         });
     deadline = replica_->update_report(*get_view(), report, now);
   } else if (get_view()) {
     witness_workers_->fill_report(*get_view(), report);
+    context_.metrics.get_gauge("disk_unhealthy", "1 while the node's disk fails, stalls or lags")
+        .set(has_bad_arbitrator_disk(report) ? 1 : 0);
     if (is_fence_requested()) {
       report.fenced_disk = {.watermark = acceptor_.get_watermark()};
     }
   }
+  update_predecessors(report);
   if (peers_.set_own_report(std::move(report), acceptor_.has_undecided_vote())) {
     heartbeats_.publish_report(now);
   }
@@ -428,6 +488,9 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
   if (replica_ && replica_->is_fencing()) {
     return "cluster recovery is in progress";
   }
+  if (is_successor(*get_view(), context_.self.node, peers_.get_self().report)) {
+    return "the process restores the logs of its last exit, or waits for the other processes";
+  }
   if (get_state() != NodeState::kLive) {
     return "the view does not list the process as live";
   }
@@ -437,22 +500,10 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
   if (get_view()->is_discarding_epochs) {
     return "the declaration takes effect once every group has synced its memory or is offline";
   }
-  return ack_set_contact_time_ < now - context_.config.membership.get_quorum_timeout()
+  return replica_ && ack_set_contact_.get_contact_time() <
+                         now - context_.config.membership.get_quorum_timeout()
              ? "a replica or witness of the node's group is unreachable and cannot be replaced"
              : "";
-}
-
-// Both sides of a split have a quorum if they reach the arbitrator and no view can remove the other
-// side, because no other group is left to witness. Neither side can commit then.
-void MembershipService::update_ack_set_contact(TimePoint now) {
-  const auto is_silent_member = [&](const Suspicion& suspicion) {
-    return suspicion.fault != Fault::kSlow &&
-           contains_member(get_view()->get_group(context_.self.node).get_ack_set(),
-                           suspicion.suspect);
-  };
-  if (!replica_ || std::ranges::none_of(peers_.get_self().report.suspicions, is_silent_member)) {
-    ack_set_contact_time_ = now;
-  }
 }
 
 // Only supervising nodes diagnose the cluster; the others repeat what one of them has reported.

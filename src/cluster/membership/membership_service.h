@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/membership/ack_set_contact.h"
 #include "cluster/membership/local_replica.h"
 #include "cluster/membership/view_changer.h"
 
@@ -16,6 +17,8 @@ struct OperatorIntent {
   // The balancer's, for the successor of `placement_view`.
   std::vector<PlacementChange> placement_changes;
   ViewNumber placement_view;
+  std::optional<SiteChange> site_change;
+  std::optional<Term> subscription_term;  // As in NodeReport.
 };
 
 // The membership part of the control thread of a data node or the arbitrator. It learns, votes on
@@ -56,6 +59,8 @@ class MembershipService final : public Actor {
   [[nodiscard]] NodeStatus get_status(TimePoint now) const;
   // See Acceptor.
   void stop_voting() { acceptor_.stop_voting(); }
+  void record_exit(ExitRecord record) { acceptor_.record_exit(std::move(record)); }
+  [[nodiscard]] const ExitRecord& get_exit_record() const { return acceptor_.get_exit_record(); }
   [[nodiscard]] bool is_saving_stop() const { return acceptor_.is_saving_stop(); }
 
  private:
@@ -70,12 +75,14 @@ class MembershipService final : public Actor {
   void handle_provisional_view(View view);
   void install_view(const View& view, TimePoint now);
   void start_if_ready(TimePoint now);
+  void pass_exit_record_to_workers();
+  // Adds the predecessors to `report`, unless this process has replaced them or cannot do so.
+  void update_predecessors(NodeReport& report);
   void exit_if_retired();
   void exit_if_rejected(TimePoint now);
   [[nodiscard]] bool is_fence_requested() const;
   void update_replica(TimePoint now);
   TimePoint update_report(TimePoint now);
-  void update_ack_set_contact(TimePoint now);
   void update_serving(TimePoint now);
   [[nodiscard]] std::string_view find_refusal_reason(TimePoint now) const;
   [[nodiscard]] const Blocker* find_blocker(TimePoint now) const;
@@ -97,7 +104,7 @@ class MembershipService final : public Actor {
   // The generation of the first view, if the disk was empty and that view discards epochs.
   std::optional<std::uint32_t> joined_discarding_generation_;
   TimePoint next_rejection_check_ = kNever;
-  TimePoint ack_set_contact_time_;  // When no member of the ack set was last silent.
+  AckSetContact ack_set_contact_;
   Blocker history_conflict_;
   TimePoint history_conflict_deadline_ = TimePoint::min();
   Metric& serving_gauge_;

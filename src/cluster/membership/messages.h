@@ -3,6 +3,7 @@
 // The messages of family kMembership.
 
 #include "cluster/membership/node_report.h"
+#include "cluster/replication/exit_record.h"
 #include "common/time.h"
 #include "protocol/actor.h"
 
@@ -35,6 +36,8 @@ struct Heartbeat {
   bool was_stalled = false;  // A delay of this reply may be the sender's, and not the network's.
   std::uint32_t lost_packet_count =
       0;  // Of a reply: Transport::count_lost_packets for its receiver.
+  std::optional<Duration> link_delay;        // See SlowLinkDetector.
+  std::uint32_t loss_parts_per_million = 0;  // See LossRateMeter.
   NodeReport report;
   std::vector<ViewNumber> declaration_views;  // Of the sender's view.
 };
@@ -114,6 +117,7 @@ struct ViewVote {
 struct ClusterStopped {
   static constexpr MessageType kType = make_membership_type(4);
   Incarnation arbitrator;
+  ViewNumber view;  // The sender's.
 };
 
 // Between workers that watch each other.
@@ -173,6 +177,7 @@ struct VoterState {
   std::optional<AcceptedProposal> accepted;
   Epoch watermark;                  // Only on the arbitrator: see WatermarkConfirmation.
   Incarnation stopped_incarnation;  // The last process that a cluster stop ended. It votes no more.
+  ExitRecord exit_record;           // Of the last orderly exit, until a view lists a later process.
 };
 
 struct LoadVoterState {

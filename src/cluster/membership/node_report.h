@@ -56,7 +56,7 @@ struct NodeReport {
   bool has_bad_disk = false;
   bool is_draining = false;
   bool has_lossy_link = false;  // By its own LossDetector.
-  bool yields_to_peer = false;  // It has a lossy link, and a live peer has none.
+  bool yields_to_peer = false;  // It has a lossy or slow link, and a live peer a better one.
   // Present once the node has stopped serving and acknowledging in `view`, for a cluster recovery.
   // The arbitrator sets only the watermark.
   std::optional<DiskSummary> fenced_disk;
@@ -81,13 +81,21 @@ struct NodeReport {
   // Its disk is bad, and the durable epoch is so old that all groups will soon refuse writes.
   bool blocks_durable_epoch = false;
   bool has_replaced_disk = false;  // The node's last live process has not used its voter state.
-  bool has_stopped_voter =
-      false;  // The listed voter ended with a cluster stop, and saved this state.
+  bool has_stopped_voter = false;  // The listed voter saved this state after its last vote.
   // Some group has earlier seals, and the epoch of each such group's current seal is durable.
   bool are_earlier_seals_obsolete = false;
   KeptEpochState kept_epoch_state = KeptEpochState::kPending;
   // The process had an empty disk when it received its first view, during the current declaration.
   bool has_only_kept_history = false;
+  Epoch
+      watermark;  // Set only from the start of a declaration until View::last_kept_epoch is known.
+  // The earlier processes whose logs this one has, or is restoring. See ExitRecord.
+  std::vector<Incarnation> predecessors;
+  std::optional<SiteChange> site_change;
+  WitnessSpace witness_space;
+  bool has_slow_link = false;  // By its own SlowLinkDetector.
+  // Present with subscriptions: all have read the log up to the start of this term of the group.
+  std::optional<Term> subscription_term;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

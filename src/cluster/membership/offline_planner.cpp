@@ -43,6 +43,16 @@ class OfflinePlanner {
     Seal& seal = group_.seal.value();
     const auto is_catching_up = [&](NodeId node) {
       const Member process{node, facts_.get_node(node).incarnation};
+      const NodeReport* report = facts_.get_node(node).report;
+      if (report != nullptr && facts_.awaits_successor(process)) {
+        return !report->has_stalled_restore;
+      }
+      // Workers confirm their links to a successor only once a view lists it. Waiting requests must
+      // not fail in the moment before it serves.
+      if (seal.is_replica_catching_up && facts_.get_replication_report(process).is_at_seal &&
+          draft_.can_store_log(process)) {
+        return true;
+      }
       const std::optional<LogState> state = facts_.find_log_state(process);
       return draft_.is_admissible(process) && !facts_.find_report(process)->has_stalled_restore &&
              (group_.is_promoting || !contains_member(group_.live, process)) &&
@@ -50,7 +60,7 @@ class OfflinePlanner {
                   ? seal.is_replica_catching_up
                   : state < LogState::kBlocked);
     };
-    const bool flag = std::ranges::any_of(next_.topology.list_members(group_id_), is_catching_up);
+    const bool flag = std::ranges::any_of(facts_.get_members(group_id_), is_catching_up);
     if (std::exchange(seal.is_replica_catching_up, flag) != flag) {
       draft_.add_cause(
           fmt::format("{} replica of group {} is catching up", flag ? "a" : "no", group_id_));
@@ -132,7 +142,7 @@ class OfflinePlanner {
       return facts_.is_link_broken(peer, is_arbitrator_witness(next_) ? kArbitratorId : leader);
     };
     std::vector<Member> replicas;
-    for (const GroupId id : topology.list_groups()) {
+    for (GroupId id; id.value < next_.groups.size(); ++id.value) {
       const GroupView& other = next_.groups[id.value];
       if (group_id_ != topology.get_group(leader) && !other.is_offline() &&
           !other.primaries.empty() && other.live.size() == 1 &&
@@ -206,7 +216,7 @@ class OfflinePlanner {
              facts_.find_log_state(suspended).value_or(LogState::kRestoring) ==
                  LogState::kRestoring;
     };
-    return std::ranges::all_of(next_.topology.list_members(group_id_), cannot_serve_soon) ||
+    return std::ranges::all_of(facts_.get_members(group_id_), cannot_serve_soon) ||
            (std::ranges::all_of(group_.live, is_overdue) &&
             std::ranges::none_of(group_.suspended, has_just_returned));
   }
@@ -280,7 +290,7 @@ class OfflinePlanner {
     }
     assign_holders(group_.seal.emplace(Seal{.term = next_.number}), choose_holder_group().value());
     group_.seal.value().expects_takeover =
-        std::ranges::any_of(next_.topology.list_members(group_id_), [&](NodeId node) {
+        std::ranges::any_of(facts_.get_members(group_id_), [&](NodeId node) {
           const NodeFacts& facts = facts_.get_node(node);
           return (group_.is_promoting || find_member(group_.live, node) == nullptr) &&
                  !facts.is_refusing &&
@@ -348,7 +358,7 @@ class OfflinePlanner {
   }
 
   [[nodiscard]] std::optional<Member> find_returning_replica() const {
-    for (const NodeId node : next_.topology.list_members(group_id_)) {
+    for (const NodeId node : facts_.get_members(group_id_)) {
       const Member process{node, facts_.get_node(node).incarnation};
       if (facts_.get_replication_report(process).is_at_seal &&
           (draft_.is_admissible(process) || must_send_copy(process))) {
@@ -406,7 +416,7 @@ class OfflinePlanner {
     const std::optional<Member> replica = find_returning_replica();
     if (!replica) {
       // Another proposer may reach the replica, and would start the return again at once.
-      if (std::ranges::any_of(next_.topology.list_members(group_id_), [&](NodeId node) {
+      if (std::ranges::any_of(facts_.get_members(group_id_), [&](NodeId node) {
             const NodeFacts& facts = facts_.get_node(node);
             return facts.report == nullptr && !facts.is_refusing && !facts.is_overdue;
           })) {

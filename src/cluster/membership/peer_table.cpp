@@ -1,5 +1,6 @@
 #include "cluster/membership/peer_table.h"
 
+#include "cluster/membership/succession.h"
 #include "protocol/admin_messages.h"
 
 namespace tessdb {
@@ -163,6 +164,7 @@ ClusterFacts PeerTable::collect_facts(TimePoint since) const {
   for (const Peer& peer : peers_) {
     const bool has_answered = peer.answered_at >= since && !peer.is_refusing;
     const bool has_disk = peer.report.view != ViewNumber{} || !peer.report.cannot_sync_votes;
+    const NodeId node{static_cast<std::uint16_t>(nodes.size())};
     nodes.push_back(
         {.incarnation = peer.incarnation,
          .report = has_answered && has_disk ? &peer.report : nullptr,
@@ -171,7 +173,8 @@ ClusterFacts PeerTable::collect_facts(TimePoint since) const {
          .is_refusing = peer.is_refusing,
          .is_overdue = peer.absence_count * kControlHeartbeatInterval > settings_.control_timeout,
          .has_just_connected = peer.answered_at < peer.reconnected_at + settings_.control_timeout,
-         .has_inaccessible_disk = has_answered && !has_disk});
+         .has_inaccessible_disk = has_answered && !has_disk,
+         .has_successor = is_successor(*view_, node, peer.report)});
   }
   return {*view_, self_.node, std::move(nodes)};
 }

@@ -182,6 +182,14 @@ class PlacementPlanner {
     });
   }
 
+  // The nodes that have copied its partitions lack the earlier log.
+  [[nodiscard]] bool holds_subscription_log(NodeId node) const {
+    const Member* member = find_member(view_.get_group(node).live, node);
+    const NodeReport* report = member != nullptr ? facts_.find_report(*member) : nullptr;
+    return report != nullptr && report->subscription_term &&
+           *report->subscription_term < view_.get_group(node).term;
+  }
+
   // Returns true if the group of a retiring node keeps P1 and P2 without it.
   [[nodiscard]] bool can_spare_retiring_nodes(GroupId id) const {
     const GroupView& group = view_.groups[id.value];
@@ -205,7 +213,9 @@ class PlacementPlanner {
         return topology_.nodes[node.value].stage != NodeStage::kRetiring;
       });
       if (nodes.empty() || !can_spare_retiring_nodes(id) ||
-          std::ranges::any_of(nodes, [&](NodeId node) { return holds_witness_log(node); })) {
+          std::ranges::any_of(nodes, [&](NodeId node) {
+            return holds_witness_log(node) || holds_subscription_log(node);
+          })) {
         continue;
       }
       // Each node retries its switches by its own clock, so two may never be ready at once.

@@ -1,5 +1,7 @@
 #include "cluster/membership/proposer.h"
 
+#include "cluster/membership/view_delta.h"
+
 namespace tessdb {
 
 ProposerRound::ProposerRound(Transport& transport, const View& view, Ballot ballot,
@@ -51,9 +53,9 @@ void ProposerRound::handle_acceptance(Member voter, bool is_synced) {
   }
   if (may_send_provisional_view_ && is_provisional_quorum(view_, memory_acceptors_.verified)) {
     may_send_provisional_view_ = false;
-    const ProvisionalView message{request_.proposal->view};
+    ViewBroadcast message(view_, ProvisionalView{request_.proposal->view});
     for (const Member receiver : list_voters(view_)) {
-      transport_.send(get_control_endpoint(receiver.node), message);
+      message.send_to(transport_, receiver.node, /*has_base=*/true);
     }
   }
 }
@@ -67,7 +69,7 @@ void ProposerRound::propose(Proposal proposal) {
   may_send_provisional_view_ &= can_be_provisional(view_, proposal.view);
   request_.proposal = std::move(proposal);
   responders_ = Responders(view_.topology);
-  send_requests();
+  send_requests(/*may_send_delta=*/true);
 }
 
 // The second condition does without a stalled disk that belongs to every quorum. The disk of a
@@ -81,10 +83,11 @@ bool ProposerRound::has_verified_quorum() const {
           is_visible_to_every_recovery(view_, memory_acceptors_.verified, synced));
 }
 
-void ProposerRound::send_requests() {
+void ProposerRound::send_requests(bool may_send_delta) {
+  ViewBroadcast request(view_, request_);
   for (const Member voter : list_voters(view_)) {
     if (!responders_.contains(voter.node)) {
-      transport_.send(get_control_endpoint(voter.node), request_);
+      request.send_to(transport_, voter.node, may_send_delta);
     }
   }
 }

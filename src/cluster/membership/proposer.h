@@ -21,7 +21,7 @@ class ProposerRound {
   // if there is one.
   void propose(Proposal proposal);
   // Sends the request of the current phase to the voters that have not answered it.
-  void send_requests();
+  void send_requests(bool may_send_delta = false);
 
   [[nodiscard]] bool is_recovery() const { return request_.ballot.is_recovery; }
   // In phase 2, returns the voters that have synced the proposal.

@@ -25,6 +25,15 @@ bool tolerates_one_rollback(const View& view, const Responders& responders) {
   });
 }
 
+// Returns the responders that know every promise and acceptance of the listed process.
+NodeSet find_voters_with_all_votes(const Responders& responders, const RecoveryEvidence& evidence) {
+  NodeSet nodes = responders.verified;
+  for (const NodeId node : evidence.stopped_voters) {
+    nodes[node.value] = responders.contains(node);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 NodeSet make_node_set(const Topology& topology) { return NodeSet(topology.get_node_count() + 1); }
@@ -87,13 +96,11 @@ bool is_recovery_quorum(const View& view, const Responders& responders,
   if (tolerates_one_rollback(view, responders)) {
     return true;
   }
-  // Their disks have every vote from before the cluster stop. Since then, only a recovery round can
-  // have chosen a view, and each one shares a second voter with these.
-  const auto has_all_votes = [&](Member voter) {
-    return responders.contains(voter.node) &&
-           std::ranges::count(evidence.stopped_voters, voter.node) > 0;
-  };
-  if (has_all_votes(view.arbitrator) && std::ranges::all_of(list_live_nodes(view), has_all_votes)) {
+  // Such a quorum finds the votes of every listed process. The votes of their successors may be
+  // missing from one old copy, so any two such quorums share a running voter, or two voters.
+  if (const NodeSet nodes = find_voters_with_all_votes(responders, evidence);
+      is_quorum(view, nodes) && nodes[kArbitratorId.value] &&
+      (responders.verified[kArbitratorId.value] || nodes[view.leader.value])) {
     return true;
   }
   const std::vector<Member> voters = list_unsealed_voters(view);
@@ -148,8 +155,9 @@ bool is_provisional_quorum(const View& view, NodeSet nodes) {
   return !is_arbitrator_witness(view) && is_quorum(view, nodes);
 }
 
-bool may_miss_provisional_view(const View& view, const Responders& responders) {
-  NodeSet others = responders.verified;
+bool may_miss_provisional_view(const View& view, const Responders& responders,
+                               const RecoveryEvidence& evidence) {
+  NodeSet others = find_voters_with_all_votes(responders, evidence);
   others.flip();
   return is_provisional_quorum(view, std::move(others));
 }

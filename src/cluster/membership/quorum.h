@@ -123,8 +123,9 @@ bool is_visible_to_every_recovery(const View& view, const NodeSet& accepted, con
 bool is_provisional_quorum(const View& view, NodeSet nodes);
 
 // Returns true if `responders` may all be unaware of a provisional view, because the voters that
-// accepted it are absent or have restarted.
-bool may_miss_provisional_view(const View& view, const Responders& responders);
+// accepted it are absent or have crashed.
+bool may_miss_provisional_view(const View& view, const Responders& responders,
+                               const RecoveryEvidence& evidence = {});
 
 // Returns true if `next` adds no live node, changes no node or owner of a partition, and each of
 // its ack sets contains one of `view`. A cluster recovery that fences `view` then fences `next`

@@ -136,6 +136,26 @@ TEST(QuorumTest, OnlyASuspensionOntoAWholeAckSetCanBeProvisional) {
   EXPECT_FALSE(can_be_provisional(suspension, facts.get_view()));
 }
 
+TEST(QuorumTest, SuccessorsOfExitsNeedARunningArbitratorOrTheLeader) {
+  const View view = TestFacts(2, 2).get_view();
+  const auto can_resume = [&](unsigned verified, unsigned exited) {
+    Responders responders(view.topology);
+    responders.verified = make_set(view, verified);
+    responders.unverified = make_set(view, exited);
+    RecoveryEvidence evidence{make_set(view, 0)};
+    std::ranges::copy_if(view.topology.list_processes(),
+                         std::back_inserter(evidence.stopped_voters),
+                         [&](NodeId node) -> bool { return responders.unverified[node.value]; });
+    return is_recovery_quorum(view, responders, evidence);
+  };
+  EXPECT_TRUE(can_resume(0, 0b10'01'1));
+  EXPECT_FALSE(can_recover(view, 0, 0b10'01'1));
+  EXPECT_FALSE(can_resume(0, 0b01'10'1));
+  EXPECT_TRUE(can_resume(0b00'00'1, 0b01'10'0));
+  EXPECT_FALSE(can_resume(0, 0b01'11'0));
+  EXPECT_FALSE(can_resume(0, 0b00'11'1));
+}
+
 TEST(QuorumTest, DeclarationNeedsAllRemainingVoters) {
   const View view = TestFacts(2, 2).get_view();
   EXPECT_TRUE(can_recover(view, 0, 0b10'10'1, 0b01'01'0));

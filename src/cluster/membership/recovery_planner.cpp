@@ -105,7 +105,17 @@ void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts)
 // Removes what the disk of `node` may have from the history that a declaration has discarded.
 void remove_diverged_epochs(const View& view, NodeId node, DiskSummary& summary) {
   if (may_have_discarded_log(view, node)) {
-    summary = {};
+    std::vector<EpochRange> ranges = std::exchange(summary, {}).restorable;
+    // Only these disks have the common epochs of such a group, and no remaining node has a log of
+    // it that could differ from theirs.
+    if (keeps_only_common_epochs(view) && view.get_group(node).is_sealed()) {
+      const Epoch kept = view.last_kept_epoch.value();
+      for (const EpochRange& range : ranges) {
+        if (range.first <= kept) {
+          summary.restorable.push_back({range.first, std::min(range.last, kept)});
+        }
+      }
+    }
   } else if (std::ranges::count(view.diverged_disks, node) > 0) {
     std::erase_if(summary.restorable, [&](const EpochRange& range) {
       return range.last.generation < view.diverged_disks_generation;
@@ -136,7 +146,8 @@ bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summar
     return !is_quorum_group(group) || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
       const bool is_fenced =
           facts.find_report(member) != nullptr && summaries.contains(member.node);
-      return is_fenced || facts.has_lost_memory(member);
+      return is_fenced || facts.has_lost_memory(member) ||
+             facts.get_node(member.node).has_successor;
     });
   });
 }
@@ -340,7 +351,8 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
                       "a data directory is an old copy or damaged: the arbitrator has synced epoch "
                       "{}, and the data nodes only epoch {}; put the current directory back",
                       watermark, restart_epoch),
-                  .allows_declaration = true};
+                  .allows_declaration = true,
+                  .needs_witness_logs = !view.get_group(view.leader).witnesses.empty()};
   for (const Member member : view.get_group(view.leader).live) {
     blocker.awaited_nodes.push_back(member.node);
   }
@@ -433,9 +445,15 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts,
   View next = view;
   // An absent node may use a provisional view with the next number.
   next.number.value = facts.get_next_view_number().value + 1;
+  close_fork(next, std::get<Epoch>(result), restart_epoch);
   end_generations(next, restart_epoch, facts);
+  if (view.is_discarding_epochs) {
+    std::erase_if(next.diverged_disks,
+                  [&](NodeId node) { return find_member(replicas, node) != nullptr; });
+  }
   next.active_version = std::max(view.active_version, kMinActiveVersion);
   next.arbitrator = facts.get_arbitrator();
+  next.generation_term = next.number;
   start_generation(next, replicas);
   if (view.is_discarding_epochs) {
     keep_witnesses_of_sealed_groups(facts, next);

@@ -39,6 +39,30 @@ bool are_only_stopped_nodes_absent(const ClusterFacts& facts) {
   });
 }
 
+// After orderly exits that have ended the service, one view should resume all processes.
+bool expects_more_successors(const ClusterFacts& facts) {
+  const std::vector<NodeId> nodes = facts.get_view().topology.list_members();
+  const auto successor_count =
+      std::ranges::count_if(nodes, [&](NodeId node) { return facts.get_node(node).has_successor; });
+  return successor_count > std::ssize(facts.get_successors()) ||
+         (successor_count > 0 && !facts.get_recovery_evidence().is_every_process_present);
+}
+
+// Returns true while the only running replicas of some group are restoring. A view would end the
+// exit records of the ready successors long before their commits can become durable.
+bool is_any_group_restoring(const ClusterFacts& facts) {
+  return std::ranges::any_of(facts.get_view().groups, [&](const GroupView& group) {
+    const std::vector<Member> replicas = group.get_replicas();
+    const auto is_restoring = [&](Member member) {
+      const NodeReport* report = facts.get_node(member.node).report;
+      return facts.awaits_successor(member) && report != nullptr && !report->has_stalled_restore;
+    };
+    const auto has_answered = [&](Member member) { return facts.find_report(member) != nullptr; };
+    return is_quorum_group(group) && std::ranges::any_of(replicas, is_restoring) &&
+           std::ranges::none_of(replicas, has_answered);
+  });
+}
+
 // One process that cannot sync its vote counts like one with an empty disk: if its disk has a
 // chosen view, so has that of another voter. It still knows its latest view, and sends no vote.
 RecoveryEvidence collect_evidence_for_votes(const ClusterFacts& facts) {
@@ -195,7 +219,14 @@ bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
 TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
   const TimePoint turn = attempts_.needed_since + get_rank(facts) * kProposalTimeout;
   if (!needs_cluster_recovery_) {
-    const Duration delay = may_be_incomplete_side(facts) ? kProposalTimeout : Duration{};
+    // A successor may need the view of an unfinished round to read its files.
+    if (needs_recovery_round_ && !facts.has_unfinished_round() && is_any_group_restoring(facts)) {
+      return kNever;
+    }
+    const Duration delay = needs_recovery_round_ && expects_more_successors(facts)
+                               ? settings_.recovery_delay
+                           : may_be_incomplete_side(facts) ? kProposalTimeout
+                                                           : Duration{};
     return are_only_stopped_nodes_absent(facts) ? turn + delay
                                                 : std::max(turn + delay, settled_at_);
   }
@@ -260,7 +291,8 @@ void ViewChanger::start_phase_two(const ClusterFacts& facts, const Proposal& exp
     if (!has_voter_with_proposal(facts)) {
       plan = expected;
     }
-  } else if (!may_miss_provisional_view(*peers_.get_view(), round_->get_responders())) {
+  } else if (!may_miss_provisional_view(*peers_.get_view(), round_->get_responders(),
+                                        facts.get_recovery_evidence())) {
     plan = plan_from_fresh_replies(expected.view, now);
   }
   if (!plan) {

@@ -58,6 +58,11 @@ bool ViewDraft::can_store_log(Member member) const {
          !report->replication.has_bad_witness_disk;
 }
 
+bool ViewDraft::is_slow(Member member) const {
+  const NodeReport* report = facts_.find_report(member);
+  return report != nullptr && (report->has_slow_link || get_health(member).fault == Fault::kSlow);
+}
+
 bool ViewDraft::has_connected(const std::vector<Member>& members) const {
   return std::ranges::any_of(members,
                              [&](Member member) { return get_health(member).is_connected; });

@@ -6,6 +6,7 @@
 #include "cluster/membership/history_planner.h"
 #include "cluster/membership/offline_planner.h"
 #include "cluster/membership/placement_planner.h"
+#include "cluster/membership/site_planner.h"
 #include "cluster/membership/version_planner.h"
 #include "cluster/membership/view_draft.h"
 #include "cluster/membership/witness_planner.h"
@@ -22,6 +23,7 @@ class ViewPlanner {
 
   // Witnesses come from the nodes that remain live, so all groups choose those first.
   std::optional<Proposal> plan_view() && {
+    admit_successors();
     for (const auto step : {&ViewPlanner::remove_lost_nodes, &ViewPlanner::promote_absent_node,
                             &ViewPlanner::remove_faulty_nodes, &ViewPlanner::remove_stalled_nodes,
                             &ViewPlanner::remove_leaving_nodes, &ViewPlanner::admit_learners,
@@ -41,15 +43,32 @@ class ViewPlanner {
     apply_to_groups(&ViewPlanner::finish_group);
     choose_leader();
     if (!draft_.has_cause() && facts_.has_unfinished_round()) {
-      draft_.add_cause("completed an interrupted view change");
+      draft_.add_cause(kCompletionCause);
     }
     if (would_lose_quorum()) {
-      return std::nullopt;
+      return plan_completion();
     }
-    return draft_.has_cause() ? draft_.take_proposal() : plan_finalization(facts_);
+    if (draft_.has_cause()) {
+      return draft_.take_proposal();
+    }
+    std::optional<Proposal> proposal = plan_site_change(facts_);
+    return proposal ? std::move(proposal) : plan_finalization(facts_);
   }
 
  private:
+  static constexpr const char* kCompletionCause = "completed an interrupted view change";
+
+  // Returns an unchanged view, so that a ballot finds the accepted proposal. The successors that
+  // would give the plan its quorum may need that view to read their files.
+  [[nodiscard]] std::optional<Proposal> plan_completion() const {
+    if (!facts_.has_unfinished_round()) {
+      return std::nullopt;
+    }
+    Proposal proposal{facts_.get_chosen_view(), kCompletionCause};
+    proposal.view.number = next_.number;
+    return proposal;
+  }
+
   // The arbitrator as a witness changes the quorum rule. If the processes that answer are no quorum
   // under it, nothing would serve, and they could not even promote the replicas that return.
   [[nodiscard]] bool would_lose_quorum() const {
@@ -102,6 +121,20 @@ class ViewPlanner {
     draft_.add_cause(fmt::format("suspended node {} ({})", member.node, reason));
   }
 
+  // The draft lists them already. They start their roles in a new term, like a promoted node.
+  void admit_successors() {
+    for (const Member successor : facts_.get_successors()) {
+      next_.topology.nodes[successor.node.value].description =
+          facts_.find_report(successor)->description;
+      draft_.add_cause(fmt::format("node {} has restored the logs of its exit", successor.node));
+    }
+    for (std::size_t index = 0; draft_.has_cause() && index < view_.groups.size(); ++index) {
+      if (view_.groups[index] != facts_.get_chosen_view().groups[index]) {
+        next_.groups[index].term = next_.number;
+      }
+    }
+  }
+
   void remove_lost_nodes(GroupId /*group_id*/, GroupView& group) {
     for (const Member member : std::vector(group.suspended)) {
       if (facts_.has_lost_memory(member)) {
@@ -143,7 +176,7 @@ class ViewPlanner {
   [[nodiscard]] bool is_loss_confirmed(Member member, Member candidate) const {
     const auto is_lacking = [&](GroupId group) {
       return is_quorum_group(view_.groups[group.value]) &&
-             std::ranges::all_of(view_.topology.list_members(group),
+             std::ranges::all_of(facts_.get_members(group),
                                  [&](NodeId node) { return is_suspected_by(view_.leader, node); });
     };
     return !view_.get_group(member.node).is_witnessed_by_arbitrator() ||
@@ -255,11 +288,16 @@ class ViewPlanner {
       const NodeReport* report = facts_.find_report(member);
       if (report != nullptr &&
           ((report->is_draining && are_primaries_switchable(facts_, member.node)) ||
-           (report->yields_to_peer && can_have_safe_witnesses(draft_, group_id))) &&
+           (report->yields_to_peer &&
+            (report->has_lossy_link ? can_have_safe_witnesses(draft_, group_id)
+                                    : can_have_fast_witnesses(draft_, group_id)))) &&
           std::ranges::any_of(group.live, [&](Member peer) {
             return peer != member && can_take_over(draft_, peer);
           })) {
-        remove_live_node(group_id, member, report->is_draining ? "drained" : "packet loss");
+        remove_live_node(group_id, member,
+                         report->is_draining      ? "drained"
+                         : report->has_lossy_link ? "packet loss"
+                                                  : "slow link");
         if (report->is_draining) {
           next_.drained_processes.push_back(member);
         }
@@ -279,7 +317,7 @@ class ViewPlanner {
         group != view_.groups[group_id.value]) {
       return;
     }
-    for (const NodeId node : view_.topology.list_members(group_id)) {
+    for (const NodeId node : facts_.get_members(group_id)) {
       const Member learner{node, facts_.get_node(node).incarnation};
       if (find_member(group.live, node) == nullptr && is_ready(group_id, learner) &&
           draft_.is_admissible(learner) && !facts_.find_report(learner)->yields_to_peer) {
@@ -360,11 +398,44 @@ class ViewPlanner {
     }
   }
 
+  // The balancer takes all primaries from a node whose machine withholds CPU time.
+  [[nodiscard]] bool has_given_up_primaries(NodeId node) const {
+    const std::vector<NodeId>& primaries = next_.get_group(node).primaries;
+    return next_.topology.nodes[node.value].stage == NodeStage::kActive && !primaries.empty() &&
+           std::ranges::count(primaries, node) == 0 &&
+           std::ranges::count(next_.topology.partitions, node,
+                              &PartitionPlacement::preferred_primary) == 0;
+  }
+
+  // A slow node stays live if no peer can replace it, or if it lacks only CPU time. It hands the
+  // leadership over by itself, and only without any other fault, so that this never decides a
+  // split.
+  void replace_slow_leader(Member leader) {
+    const std::vector<Member> nodes = list_live_nodes(next_);
+    const bool is_slow = has_given_up_primaries(leader.node) ||
+                         (draft_.is_slow(leader) && next_.get_group(leader.node).live.size() == 1);
+    if (draft_.has_cause() || facts_.get_proposer() != leader.node || !is_slow ||
+        !std::ranges::all_of(nodes, [&](Member node) { return draft_.is_connected(node); })) {
+      return;
+    }
+    const auto successor = std::ranges::find_if(nodes, [&](Member node) {
+      const GroupView& group = next_.get_group(node.node);
+      return draft_.is_healthy(node) && !draft_.is_slow(node) && !group.is_offline() &&
+             is_quorum_group(group) && &group != &next_.get_group(leader.node) &&
+             !has_given_up_primaries(node.node);
+    });
+    if (successor != nodes.end()) {
+      next_.leader = successor->node;
+      draft_.add_cause(
+          fmt::format("node {} is slow; node {} is the leader", leader.node, successor->node));
+    }
+  }
+
   void choose_leader() {
     const Member* leader = find_member(next_.get_group(view_.leader).live, view_.leader);
     if (leader != nullptr &&
         (get_health(*leader).fault < Fault::kUnreachable || is_on_leader_side_of_split(*leader))) {
-      return;
+      return replace_slow_leader(*leader);
     }
     // The arbitrator may reach a leader that this side of a split does not.
     const GroupView& leader_group = next_.get_group(view_.leader);
@@ -375,7 +446,7 @@ class ViewPlanner {
     const std::vector<Member> candidates = list_live_nodes(next_);
     const Member best = *std::ranges::max_element(candidates, {}, [&](Member member) {
       return std::tuple(draft_.is_healthy(member), get_health(member).is_connected,
-                        member.node == facts_.get_proposer());
+                        !draft_.is_slow(member), member.node == facts_.get_proposer());
     });
     // The two sides of a split may both have a quorum while neither can commit.
     const bool can_commit =

@@ -161,6 +161,21 @@ TEST(ViewPlannerTest, KeepsADrainingArbitratorForASilentRackAndAdmitsItsSuccesso
   EXPECT_EQ(facts.get_view().absent_voters.size(), 3);
 }
 
+TEST(ViewPlannerTest, DrainingArbitratorKeepsTheAbsentVotersIfTheLiveNodesHaveStopped) {
+  TestFacts facts(2, 2);
+  facts.silence_node(2, 1, Fault::kStopped);
+  facts.silence_node(4, 1, Fault::kStopped);
+  ASSERT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0");
+  facts.get_report(0).is_draining = true;
+  for (const std::uint16_t node : {2, 4}) {
+    facts.restart_node(node);
+    facts.silence_node(node - 1, 0, Fault::kStopped);
+  }
+  facts.change_view();
+  EXPECT_THAT(facts.get_view().absent_voters,
+              ElementsAre(facts.get_member(2), facts.get_member(4)));
+}
+
 TEST(ViewPlannerTest, NoGroupReturnsToADrainingArbitrator) {
   TestFacts facts(2, 2);
   declare_nodes(facts, {2, 4});

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/membership/vote_mirror.h"
 #include "common/errors.h"
 #include "common/unreadable_blocks.h"
 
@@ -16,10 +17,15 @@ void VoterStore::handle_message(const Message& message, TimePoint /*now*/) {
     Result<VoterState> state = load_state();
     context_.transport.send(
         message.sender,
-        VoterStateLoaded{state.get_status(), state.is_ok() ? *state : VoterState{}});
+        VoterStateLoaded{state.get_status(),
+                         state.is_ok() ? recover_mirrored_state(context_, *state) : VoterState{}});
   });
   dispatch_message<SaveVoterState>(message, [&](SaveVoterState& request) {
-    context_.transport.send(message.sender, VoterStateSaved{save_state(std::move(request.state))});
+    const Status status = save_state(std::move(request.state));
+    context_.transport.send(message.sender, VoterStateSaved{status});
+    if (status.is_ok()) {
+      remove_mirrors_if_changed();
+    }
   });
 }
 
@@ -38,6 +44,14 @@ TimePoint VoterStore::poll(TimePoint now) {
   }
   next_check_time_ = now + context_.config.durability.disk_timeout;
   return next_check_time_;
+}
+
+void VoterStore::remove_mirrors_if_changed() {
+  const VoterState& state = saved_state_.value();
+  if (std::exchange(mirror_writers_, state.exit_record.incarnations) !=
+      state.exit_record.incarnations) {
+    remove_obsolete_mirrors(context_, state);
+  }
 }
 
 Result<VoterState> VoterStore::load_state() {

@@ -27,12 +27,15 @@ class VoterStore final : public Actor {
   Result<VoterRecord> read_record(const std::string& file_name);
   [[nodiscard]] Status check_identity(const VoterRecord& record) const;
   Status save_state(VoterState state);
+  void remove_mirrors_if_changed();
 
   ActorContext context_;
   FileSystem& file_system_;
   FormatUpgrader upgrader_;
   std::uint64_t sequence_ = 0;
   std::optional<VoterState> saved_state_;
+  // The earlier processes whose mirrors the last removal has kept.
+  std::optional<std::vector<Incarnation>> mirror_writers_;
   TimePoint next_check_time_ = TimePoint::min();
   std::array<std::unique_ptr<File>, 2> files_;  // Set once the directory entry is durable.
 };

@@ -4,23 +4,39 @@
 
 #include "cluster/membership/absent_voters.h"
 #include "cluster/membership/lost_nodes.h"
+#include "cluster/membership/witness_room.h"
 #include "common/errors.h"
 
 namespace tessdb {
 namespace {
 
-// A node that has never been live has no rows.
-bool is_group_whole(const View& view, GroupId group) {
-  const std::vector<Member>& live = view.groups[group.value].live;
-  return !live.empty() && std::ranges::all_of(view.topology.list_members(group), [&](NodeId node) {
-    return find_member(live, node) != nullptr || view.live_since[node.value] == kNeverLive;
-  });
+struct GroupCensus {
+  std::size_t member_count = 0;
+  // It has a live node, and each other member has never been live and so has no rows.
+  bool is_whole = false;
+};
+
+// The result is indexed by GroupId.
+std::vector<GroupCensus> take_census(const View& view) {
+  std::vector<GroupCensus> census;
+  for (const GroupView& group : view.groups) {
+    census.push_back({.is_whole = !group.live.empty()});
+  }
+  for (const NodeId node : view.topology.list_members()) {
+    GroupCensus& group = census[view.topology.get_group(node).value];
+    ++group.member_count;
+    group.is_whole &= find_member(view.get_group(node).live, node) != nullptr ||
+                      view.live_since[node.value] == kNeverLive;
+  }
+  return census;
 }
 
 class WitnessPlanner {
  public:
-  WitnessPlanner(ViewDraft& draft, GroupId group_id)
+  // `census` is that of the next view.
+  WitnessPlanner(ViewDraft& draft, const std::vector<GroupCensus>& census, GroupId group_id)
       : draft_(draft),
+        census_(census),
         facts_(draft.get_facts()),
         next_(draft.get_next_view()),
         group_id_(group_id),
@@ -28,8 +44,7 @@ class WitnessPlanner {
         group_(next_.groups[group_id.value]) {}
 
   void plan_witnesses() {
-    if ((group_.live.size() == next_.topology.list_members(group_id_).size() ||
-         group_.is_vacant()) &&
+    if ((group_.live.size() == census_[group_id_.value].member_count || group_.is_vacant()) &&
         !group_.is_promoting && !has_lagging_disk()) {
       if (!group_.witnesses.empty() && !draft_.has_cause()) {
         draft_.add_cause(fmt::format("released the witnesses of group {}", group_id_));
@@ -62,10 +77,11 @@ class WitnessPlanner {
 
  private:
   using Members = std::vector<Member>;
+  using Eligibility = bool (ViewDraft::*)(Member) const;
 
   [[nodiscard]] bool has_all_replicas() const {
-    return group_.live.size() == next_.topology.list_members(group_id_).size() &&
-           !group_.is_promoting && !group_.is_offline();
+    return group_.live.size() == census_[group_id_.value].member_count && !group_.is_promoting &&
+           !group_.is_offline();
   }
 
   // Returns true if the disk of a live node may need the witnesses' log after a crash. A disk that
@@ -95,7 +111,7 @@ class WitnessPlanner {
   [[nodiscard]] bool are_safe(const Members& witnesses) const {
     return std::ranges::any_of(witnesses, [&](Member witness) {
       return witness.node == kArbitratorId ||
-             (is_group_whole(next_, next_.topology.get_group(witness.node)) &&
+             (census_[next_.topology.get_group(witness.node).value].is_whole &&
               contains_members(witnesses, next_.get_group(witness.node).live));
     });
   }
@@ -144,9 +160,7 @@ class WitnessPlanner {
     const bool has_primary = std::ranges::any_of(group_.live, [&](Member member) {
       return contains_member(previous_.live, member) && draft_.is_connected(member);
     });
-    const std::vector<Members> candidates = list_candidates(remaining, has_primary);
-    const Members& best = *std::ranges::find_if(
-        candidates, std::bind_front(&WitnessPlanner::is_ack_set_safe_with, this));
+    Members best = find_best_candidate(remaining, has_primary);
     // A group without an absent replica is safe by itself. A witness that cannot write the log for
     // its lagging disk protects nothing, and would stop its commits.
     if (has_primary && has_all_replicas() && std::ranges::any_of(best, [&](Member witness) {
@@ -166,10 +180,9 @@ class WitnessPlanner {
     return witnesses;
   }
 
-  // Returns the acceptable witnesses, best first. `remaining` are the current ones that are live.
-  // The last is the arbitrator, which is safe even if it has stopped: commits then wait for it.
-  [[nodiscard]] std::vector<Members> list_candidates(const Members& remaining,
-                                                     bool has_primary) const {
+  // Returns the best acceptable witnesses. `remaining` are the current ones that are live. The last
+  // resort is the arbitrator, which is safe even if it has stopped: commits then wait for it.
+  [[nodiscard]] Members find_best_candidate(const Members& remaining, bool has_primary) const {
     const bool has_fault =
         remaining != group_.witnesses || std::ranges::any_of(remaining, [&](Member witness) {
           return draft_.get_health(witness).fault != Fault::kNone ||
@@ -181,53 +194,83 @@ class WitnessPlanner {
                            (group_.is_witnessed_by_arbitrator() &&
                             draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable);
     const bool can_stay = !(group_.is_witnessed_by_arbitrator() && should_avoid_arbitrator());
-    const Members safe = find_safe_witnesses();
-    const Members connected = find_best_witnesses(&ViewDraft::is_connected);
-
-    std::vector<Members> candidates;
-    const auto add_candidate = [&](const Members& members, bool is_acceptable = true) {
-      if (is_acceptable && !members.empty()) {
-        candidates.push_back(members);
-      }
+    const auto is_acceptable = [&](const Members& members) {
+      return !members.empty() && is_ack_set_safe_with(members);
     };
-    add_candidate(remaining, can_stay && are_safe(remaining) &&
-                                 (safe.empty() ? !has_fault || must_wait
-                                               : !has_fault && !is_improvement(safe)));
-    add_candidate(safe);
-    add_candidate(connected, are_safe(connected));
+    // Each search ranks all groups, so it runs only if the better candidates have failed.
+    Members safe = find_safe_witnesses();
+    if (can_stay && are_safe(remaining) &&
+        (safe.empty() ? !has_fault || must_wait : !has_fault && !is_improvement(safe)) &&
+        is_acceptable(remaining)) {
+      return remaining;
+    }
+    if (is_acceptable(safe)) {
+      return safe;
+    }
+    if (Members whole = find_best_whole_group(&ViewDraft::is_connected); is_acceptable(whole)) {
+      return whole;
+    }
     // As a new witness, an unreachable arbitrator would become necessary for a quorum.
-    add_candidate({next_.arbitrator}, must_wait && is_arbitrator_witness(facts_.get_view()) &&
-                                          !should_avoid_arbitrator());
-    add_candidate(remaining,
-                  can_stay && (!has_fault || (must_wait && draft_.has_connected(remaining))));
-    add_candidate(find_best_witnesses(&ViewDraft::is_healthy));
-    add_candidate(connected, remaining.empty());
-    if ((group_.witnesses.empty() && group_.suspended.empty()) ||
-        (has_primary && can_drop_witnesses())) {
-      candidates.emplace_back();
-    } else {
-      add_candidate(remaining);
-      add_candidate(find_best_witnesses(&ViewDraft::may_be_running));
-      if (has_primary && !group_.is_promoting && !group_.is_offline() &&
-          (next_.is_discarding_epochs ||
-           facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value])) {
-        candidates.emplace_back();  // A declared arbitrator does not return.
+    if (must_wait && is_arbitrator_witness(facts_.get_view()) && !should_avoid_arbitrator()) {
+      return {next_.arbitrator};
+    }
+    if (can_stay && (!has_fault || (must_wait && draft_.has_connected(remaining))) &&
+        is_acceptable(remaining)) {
+      return remaining;
+    }
+    if (Members healthy = find_best_witnesses(&ViewDraft::is_healthy); is_acceptable(healthy)) {
+      return healthy;
+    }
+    if (remaining.empty()) {
+      if (Members connected = find_best_witnesses(&ViewDraft::is_connected);
+          is_acceptable(connected)) {
+        return connected;
       }
     }
-    add_candidate({next_.arbitrator});
-    return candidates;
+    bool needs_none = (group_.witnesses.empty() && group_.suspended.empty()) ||
+                      (has_primary && can_drop_witnesses());
+    if (!needs_none) {
+      if (is_acceptable(remaining)) {
+        return remaining;
+      }
+      if (Members running = find_best_witnesses(&ViewDraft::may_be_running);
+          is_acceptable(running)) {
+        return running;
+      }
+      // A declared arbitrator does not return.
+      needs_none = has_primary && !group_.is_promoting && !group_.is_offline() &&
+                   (next_.is_discarding_epochs ||
+                    facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value]);
+    }
+    return needs_none && is_ack_set_safe_with({}) ? Members() : Members{next_.arbitrator};
+  }
+
+  // Returns true if the log should be on `target`, because `source` is slow or runs out of space.
+  [[nodiscard]] bool is_relief(const Members& source, const Members& target) const {
+    return (has_slow_member(source) && !has_slow_member(target) && room_.has_room(target)) ||
+           room_.is_relief(source, target);
+  }
+
+  [[nodiscard]] bool has_slow_member(const Members& members) const {
+    return std::ranges::any_of(members, [&](Member member) { return draft_.is_slow(member); });
   }
 
   // Returns an empty set if there are none.
   [[nodiscard]] Members find_safe_witnesses() const {
-    if (Members best = find_best_witnesses(&ViewDraft::can_store_log); are_safe(best)) {
-      return best;
+    const auto can_arbitrator_store_log = [&] {
+      return draft_.can_store_log(next_.arbitrator) &&
+             std::ranges::none_of(group_.live, [&](Member replica) {
+               return facts_.is_link_broken(replica.node, kArbitratorId);
+             });
+    };
+    if (Members best = find_best_whole_group(&ViewDraft::can_store_log); !best.empty()) {
+      const Members arbitrator{next_.arbitrator};
+      return has_promotable_replica() && is_relief(best, arbitrator) && can_arbitrator_store_log()
+                 ? arbitrator
+                 : best;
     }
-    if (Members best = find_best_witnesses(&ViewDraft::is_healthy);
-        are_safe(best) && (!draft_.can_store_log(next_.arbitrator) ||
-                           std::ranges::any_of(group_.live, [&](Member replica) {
-                             return facts_.is_link_broken(replica.node, kArbitratorId);
-                           }))) {
+    if (Members best = find_best_whole_group(&ViewDraft::is_healthy);
+        !best.empty() && !can_arbitrator_store_log()) {
       return best;
     }
     const auto lacks_link = [&](Member replica) {
@@ -250,17 +293,23 @@ class WitnessPlanner {
     const auto is_settled = [&](Member witness) {
       return facts_.find_report(witness)->has_complete_disk && draft_.can_store_log(witness);
     };
-    const auto withholds_acknowledgements = [&](Member witness) {
+    // It delays the durable epochs, and withholds its acknowledgements once its memory is full.
+    const auto has_bad_disk = [&](Member witness) {
       const NodeReport* report = facts_.find_report(witness);
-      return report != nullptr && report->replication.has_bad_witness_disk;
+      return report != nullptr &&
+             (report->replication.has_bad_witness_disk ||
+              (witness.node != kArbitratorId &&
+               contains_member(next_.get_group(witness.node).bad_disks, witness)));
     };
-    if (std::ranges::any_of(group_.witnesses, withholds_acknowledgements) &&
+    if (std::ranges::any_of(group_.witnesses, has_bad_disk) &&
         std::ranges::all_of(safe, [&](Member witness) { return draft_.can_store_log(witness); })) {
       return true;
     }
     return has_term_started() &&
            (contains_members(group_.witnesses, safe) ||
+            (group_.former_witnesses.empty() && is_relief(group_.witnesses, safe)) ||
             (group_.is_witnessed_by_arbitrator() && std::ranges::all_of(safe, is_settled) &&
+             !has_slow_member(safe) && room_.has_ample_room(safe) &&
              std::ranges::none_of(list_group_voters(next_, group_), is_returning)));
   }
 
@@ -279,9 +328,10 @@ class WitnessPlanner {
   }
 
   // As a witness it would have to cancel the move.
-  [[nodiscard]] bool receives_partition(Member member) const {
+  [[nodiscard]] bool receives_partition(Member member,
+                                        const std::vector<PartitionId>& partitions) const {
     const Topology& topology = next_.topology;
-    return std::ranges::any_of(topology.list_partitions(group_id_), [&](PartitionId partition) {
+    return std::ranges::any_of(partitions, [&](PartitionId partition) {
       return topology.get_target_group(partition) == topology.get_group(member.node);
     });
   }
@@ -294,30 +344,58 @@ class WitnessPlanner {
     return last_admission;
   }
 
-  // Prefers a whole group, all running nodes of a group, another failure domain, nodes that already
-  // hold the log, no move, a low load, more nodes, the longest time without a fault, and then the
-  // next group in order.
-  [[nodiscard]] std::vector<Member> find_best_witnesses(bool (ViewDraft::*is_eligible)(Member)
-                                                            const) const {
+  // Returns an empty set unless all nodes of some whole group are eligible.
+  [[nodiscard]] Members find_best_whole_group(Eligibility is_eligible) const {
+    return find_best_members([&](GroupId id) {
+      const Members& live = next_.groups[id.value].live;
+      return census_[id.value].is_whole &&
+                     std::ranges::all_of(live, std::bind_front(is_eligible, &draft_))
+                 ? live
+                 : Members();
+    });
+  }
+
+  [[nodiscard]] Members find_best_witnesses(Eligibility is_eligible) const {
+    return find_best_members([&](GroupId id) {
+      Members members = next_.groups[id.value].live;
+      std::erase_if(members, std::not_fn(std::bind_front(is_eligible, &draft_)));
+      return members;
+    });
+  }
+
+  // Prefers a whole group, all running nodes of a group, another failure domain, disk space, no
+  // slow node, nodes that already hold the log, no move, a low load, more nodes, the longest time
+  // without a fault, and then the next group in order.
+  template <typename Function>
+  [[nodiscard]] Members find_best_members(Function list_eligible_members) const {
+    std::vector<PartitionId> partitions;
     const std::vector<Member> holders =
         group_.witnesses.empty() ? group_.list_log_holders() : group_.witnesses;
     const auto get_rank = [&](const std::vector<Member>& members) {
       return std::tuple(
-          are_safe(members), is_ack_set_safe(next_, members),
+          are_safe(members), are_safe(members) || is_ack_set_safe(next_, members),
           std::ranges::any_of(members,
                               [&](Member member) { return is_in_other_failure_domain(member); }),
+          room_.has_room(members), !has_slow_member(members),
           std::ranges::find_first_of(members, holders) != members.end(),
-          !receives_partition(members.front()),
+          !receives_partition(members.front(), partitions),
           -static_cast<std::int64_t>(count_other_witnessed_groups(members)), members.size(),
           -static_cast<std::int64_t>(find_last_admission(members).value));
     };
     std::vector<Member> best;
+    decltype(get_rank(best)) best_rank;
     for (std::size_t offset = 1; offset < next_.groups.size(); ++offset) {
-      std::vector<Member> members =
-          next_.groups[(group_id_.value + offset) % next_.groups.size()].live;
-      std::erase_if(members, [&](Member member) { return !(draft_.*is_eligible)(member); });
-      if (!members.empty() && (best.empty() || get_rank(members) > get_rank(best))) {
+      Members members = list_eligible_members(
+          GroupId{static_cast<std::uint16_t>((group_id_.value + offset) % next_.groups.size())});
+      if (members.empty()) {
+        continue;
+      }
+      if (best.empty()) {
+        partitions = next_.topology.list_partitions(group_id_);
+      }
+      if (const auto rank = get_rank(members); best.empty() || rank > best_rank) {
         best = std::move(members);
+        best_rank = rank;
       }
     }
     return best;
@@ -347,7 +425,7 @@ class WitnessPlanner {
     }
     // After commits without witnesses, the new ones backfill from the primary.
     if (group_.witnesses.empty() && previous_.has_ack_set() &&
-        !is_group_whole(facts_.get_view(), group_id_)) {
+        !take_census(facts_.get_view())[group_id_.value].is_whole) {
       group_.former_witnesses.push_back({previous_.term});
     }
     group_.witnesses = std::move(witnesses);
@@ -376,23 +454,40 @@ class WitnessPlanner {
   }
 
   ViewDraft& draft_;
+  const std::vector<GroupCensus>& census_;
   const ClusterFacts& facts_;
   View& next_;
   GroupId group_id_;
   const GroupView& previous_;
   GroupView& group_;
+  WitnessRoom room_{facts_, next_, group_id_};
 };
+
+bool has_safe_witnesses(const ViewDraft& draft, GroupId group_id, bool accepts_slow_members) {
+  const View& next = draft.get_next_view();
+  const auto is_fast_enough = [&](Member member) {
+    return accepts_slow_members || !draft.is_slow(member);
+  };
+  if (draft.can_arbitrator_witness() && is_fast_enough(next.arbitrator)) {
+    return true;
+  }
+  const std::vector<GroupCensus> census = take_census(next);
+  return std::ranges::any_of(next.topology.list_groups(), [&](GroupId other) {
+    return other != group_id && census[other.value].is_whole &&
+           std::ranges::all_of(next.groups[other.value].live, [&](Member member) {
+             return draft.is_healthy(member) && is_fast_enough(member);
+           });
+  });
+}
 
 }  // namespace
 
 bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id) {
-  const View& next = draft.get_next_view();
-  return draft.can_arbitrator_witness() ||
-         std::ranges::any_of(next.topology.list_groups(), [&](GroupId other) {
-           return other != group_id && is_group_whole(next, other) &&
-                  std::ranges::all_of(next.groups[other.value].live,
-                                      [&](Member member) { return draft.is_healthy(member); });
-         });
+  return has_safe_witnesses(draft, group_id, /*accepts_slow_members=*/true);
+}
+
+bool can_have_fast_witnesses(const ViewDraft& draft, GroupId group_id) {
+  return has_safe_witnesses(draft, group_id, /*accepts_slow_members=*/false);
 }
 
 bool can_have_witnesses(const ViewDraft& draft, GroupId group_id) {
@@ -408,8 +503,9 @@ void plan_witnesses(ViewDraft& draft) {
   View& next = draft.get_next_view();
   mark_lost_nodes(draft.get_facts(), next);
   next.absent_voters = choose_absent_voters(draft);
+  const std::vector<GroupCensus> census = take_census(next);
   for (GroupId group; group.value < view.topology.group_count; ++group.value) {
-    WitnessPlanner(draft, group).plan_witnesses();
+    WitnessPlanner(draft, census, group).plan_witnesses();
   }
   unmark_lost_nodes(draft.get_facts(), next);
   if (next.lost_nodes != view.lost_nodes) {
@@ -425,6 +521,7 @@ void plan_witnesses(ViewDraft& draft) {
 void plan_recovery_witnesses(const ClusterFacts& facts, View& next) {
   mark_lost_nodes(facts, next);
   const std::vector<GroupId> groups = next.topology.list_groups();
+  const std::vector<GroupCensus> census = take_census(next);
   for (std::size_t index = 0; index < groups.size(); ++index) {
     GroupView& group = next.groups[groups[index].value];
     if (!group.has_ack_set() || is_ack_set_safe(next, group.live)) {
@@ -434,7 +531,7 @@ void plan_recovery_witnesses(const ClusterFacts& facts, View& next) {
     group.witness_term = next.number;
     for (std::size_t offset = 1; offset < groups.size(); ++offset) {
       if (const GroupId other = groups[(index + offset) % groups.size()];
-          is_group_whole(next, other)) {
+          census[other.value].is_whole) {
         group.witnesses = next.groups[other.value].live;
         break;
       }

@@ -10,6 +10,9 @@ namespace tessdb {
 // Such witnesses are safe: one of them survives the loss of all but one node in each group.
 bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id);
 
+// Returns true if such witnesses exist without a slow member.
+bool can_have_fast_witnesses(const ViewDraft& draft, GroupId group_id);
+
 // Returns true if `group_id` has witnesses, or a connected process can become one.
 bool can_have_witnesses(const ViewDraft& draft, GroupId group_id);
 

@@ -10,6 +10,10 @@ WorkerChannel::WorkerChannel(const ActorContext& context)
     : context_(context), workers_(context.get_worker_count()) {}
 
 void WorkerChannel::handle_message(const Message& message) {
+  if (message.sender == Endpoint{context_.self.node, kWitnessStoreLane}) {
+    dispatch_message<WitnessSpace>(message,
+                                   [&](WitnessSpace& space) { witness_space_ = std::move(space); });
+  }
   const std::uint32_t index = message.sender.lane - kFirstWorkerLane;
   if (message.sender.node != context_.self.node || index >= workers_.size()) {
     return;
@@ -42,7 +46,8 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
                       .is_started = true,
                       .is_at_seal = true,
                       .backfilled_groups = workers_.front().report.backfilled_groups,
-                      .restored_groups = workers_.front().report.restored_groups};
+                      .restored_groups = workers_.front().report.restored_groups,
+                      .has_inherited_logs = true};
   for (const WorkerState& worker : workers_) {
     const WorkerReport& report = worker.report;
     merged.is_started &= report.term == term && report.is_started;
@@ -60,6 +65,9 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
     std::ranges::copy(report.overflowed_groups, std::back_inserter(merged.overflowed_groups));
     std::ranges::copy(report.incomplete_groups, std::back_inserter(merged.incomplete_groups));
     std::ranges::copy(report.unverified_groups, std::back_inserter(merged.unverified_groups));
+    merged.has_inherited_logs &= report.term == term && report.has_inherited_logs;
+    std::ranges::copy(report.lost_witness_logs, std::back_inserter(merged.lost_witness_logs));
+    merged.lacks_inherited_log |= report.lacks_inherited_log;
     merged.needs_witnesses |= report.needs_witnesses;
     if (report.term != term) {
       continue;
@@ -69,6 +77,7 @@ WorkerReport WorkerChannel::merge_reports(Term term) const {
     std::ranges::copy(report.switchable_partitions,
                       std::back_inserter(merged.switchable_partitions));
     merged.start_epoch = std::max(merged.start_epoch, report.start_epoch);
+    merged.fork_bounds.merge(report.fork_bounds);
     merged.needs_new_term |= report.needs_new_term;
     merged.is_fetching |= report.is_fetching;
     merged.has_lost_data |= report.has_lost_data;
@@ -94,6 +103,7 @@ void WorkerChannel::fill_report(const View& view, NodeReport& report) const {
     std::ranges::copy(worker.links.unconfirmed_links, std::back_inserter(report.unconfirmed_links));
   }
   report.replication = merge_reports(view.get_group(context_.self.node).term);
+  report.witness_space = witness_space_;
 }
 
 }  // namespace tessdb

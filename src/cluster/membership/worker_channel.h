@@ -10,10 +10,11 @@ class WorkerChannel {
  public:
   explicit WorkerChannel(const ActorContext& context);
 
-  // Ignores messages that do not come from a worker of this process.
+  // Ignores messages that do not come from a worker or the witness lane of this process.
   void handle_message(const Message& message);
 
   void install_view(const View& view) { send_to_workers(InstallView{view}); }
+  void inherit_logs(const ExitRecord& record) { send_to_workers(InheritLogs{record}); }
   void set_serving(const ServingUpdate& update) { send_to_workers(update); }
   void start_fence(ViewNumber view) { send_to_workers(WorkerFence{view}); }
   // Sends a message only if `hold` differs from the last call.
@@ -46,6 +47,7 @@ class WorkerChannel {
   ActorContext context_;
   std::vector<WorkerState> workers_;
   LearnerHold learner_hold_;
+  WitnessSpace witness_space_;
   std::vector<PartitionSeal> sealed_logs_;
 };
 

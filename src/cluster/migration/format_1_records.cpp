@@ -1,5 +1,5 @@
 #include "cluster/migration/format_1.h"
-#include "engine/partition/state_records.h"
+#include "engine/records/state_records.h"
 
 namespace tessdb::format_1 {
 namespace {

@@ -9,6 +9,29 @@
 #include "cluster/node/worker.h"
 
 namespace tessdb {
+namespace {
+
+// Runs two actors on one disk lane.
+class ActorPair final : public Actor {
+ public:
+  ActorPair(std::unique_ptr<Actor> first, std::unique_ptr<Actor> second)
+      : first_(std::move(first)), second_(std::move(second)) {}
+
+  void handle_message(const Message& message, TimePoint now) override {
+    first_->handle_message(message, now);
+    second_->handle_message(message, now);
+  }
+  TimePoint poll(TimePoint now) override {
+    const TimePoint deadline = first_->poll(now);
+    return std::min(deadline, second_->poll(now));
+  }
+
+ private:
+  std::unique_ptr<Actor> first_;
+  std::unique_ptr<Actor> second_;
+};
+
+}  // namespace
 
 std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
   std::vector<Lane> lanes = {kControlLane, kVoterStoreLane};
@@ -35,12 +58,19 @@ std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& fil
     return std::make_unique<Worker>(context);
   }
   if (context.self.lane == kVoterStoreLane) {
-    return std::make_unique<VoterStore>(context, file_system, upgrade_format);
+    return std::make_unique<ActorPair>(
+        std::make_unique<VoterStore>(context, file_system, upgrade_format),
+        std::make_unique<StandbyFileStore>(context, file_system));
   }
   if (context.self.lane == kWitnessStoreLane) {
     return std::make_unique<WitnessStore>(context, file_system);
   }
-  return create_durability_actor(context, file_system, upgrade_format);
+  std::unique_ptr<Actor> actor = create_durability_actor(context, file_system, upgrade_format);
+  if (context.self.lane == kLogLane) {
+    return actor;
+  }
+  return std::make_unique<ActorPair>(
+      std::move(actor), std::make_unique<LogReadActor>(context, file_system, upgrade_format));
 }
 
 }  // namespace tessdb

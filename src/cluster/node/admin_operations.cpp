@@ -1,6 +1,7 @@
 #include "cluster/node/admin_operations.h"
 
 #include "cluster/membership/diagnostics.h"
+#include "cluster/membership/readiness.h"
 #include "cluster/membership/recovery_planner.h"
 #include "cluster/node/recovery_forecast.h"
 #include "cluster/placement/reconfiguration.h"
@@ -150,6 +151,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   [[nodiscard]] bool outlives_client() const override { return command_.is_forced; }
 
   Progress poll(TimePoint now) override {
+    end_wait_if_stalled(now);
     if (durability_ == nullptr || membership_.get_state() != NodeState::kLive) {
       return wait_until_dispensable(now);
     }
@@ -159,9 +161,6 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     Status refusal = check_can_leave(now);
     if (refusal.is_ok() && !command_.is_forced && needs_arbitrator() &&
         !has_heard_from_arbitrator(now)) {
-      return std::nullopt;
-    }
-    if (refusal.is_ok() && awaits_write_pause(now)) {
       return std::nullopt;
     }
     if (refusal.is_ok()) {
@@ -181,36 +180,24 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   }
 
  private:
+  // Nothing is handed over while the cluster commits nothing, and the exit loses nothing anyway.
+  void end_wait_if_stalled(TimePoint now) {
+    if (!command_.is_forced || durability_ == nullptr) {
+      return;
+    }
+    if (const Epoch durable = durability_->get_epochs().durable;
+        std::exchange(durable_epoch_, durable) != durable) {
+      durable_epoch_time_ = now;
+    } else if (now - durable_epoch_time_ >
+               2 * (settings_.get_quorum_timeout() + context_.config.durability.epoch_interval)) {
+      timeout_ = {};
+    }
+  }
+
   // A commit may be in an epoch that the leader has announced to other nodes only.
   [[nodiscard]] Epoch get_last_possible_epoch() const {
     const Epoch announced = durability_->get_epochs().announced;
     return {announced.generation, announced.number + 1};
-  }
-
-  // Without this node and the arbitrator no epoch can close, so the commits of the open ones would
-  // stay in memory only. Only a forced drain gets here in that state.
-  bool awaits_write_pause(TimePoint now) {
-    if (membership_.get_peers().get_fault(kArbitratorId) < Fault::kUnreachable ||
-        !needs_arbitrator() || does_leader_reach_arbitrator(now)) {
-      return false;
-    }
-    durability_->request_write_pause(now);
-    if (!pause_epoch_ && !durability_->get_epochs().write_refusal.is_ok()) {
-      pause_epoch_ = get_last_possible_epoch();
-    }
-    return (!pause_epoch_ || durability_->get_epochs().durable < *pause_epoch_) &&
-           now < start_time_ + settings_.get_quorum_timeout();
-  }
-
-  // The leader probes every process, so its report tells a broken link from a stopped arbitrator.
-  [[nodiscard]] bool does_leader_reach_arbitrator(TimePoint now) const {
-    const NodeId leader = membership_.get_view()->leader;
-    const PeerTable::Peer& peer = membership_.get_peers().get_peer(leader);
-    return leader != context_.self.node && peer.reported_at >= now - settings_.control_timeout &&
-           peer.report.is_proposer &&
-           std::ranges::none_of(peer.report.suspicions, [](const Suspicion& suspicion) {
-             return suspicion.suspect.node == kArbitratorId;
-           });
   }
 
   // The new witnesses of this node's group may lack the commits from before its departure, so the
@@ -298,7 +285,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
           std::max(start_time_, now - settings_.control_timeout));
       if (std::ranges::any_of(peers, [&](Member peer) {
             const NodeReport* report = facts.find_report(peer);
-            return report != nullptr && report->has_complete_memory && report->has_complete_disk;
+            return report != nullptr && check_replica(*view, peer, *report) == Readiness::kReady;
           })) {
         return true;
       }
@@ -309,9 +296,8 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
 
   // Returns true if the arbitrator must be a witness once this node has left.
   [[nodiscard]] bool needs_arbitrator() const {
-    std::vector<Member> others = list_live_nodes(*membership_.get_view());
-    std::erase(others, Member{context_.self.node, context_.incarnation});
-    return !is_ack_set_safe(*membership_.get_view(), others);
+    return needs_arbitrator_without(*membership_.get_view(),
+                                    {context_.self.node, context_.incarnation});
   }
 
   // An arbitrator that is not suspected yet may have stopped. If it never acts as a witness, its
@@ -354,20 +340,18 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
                       context_.self.node, describe_timeout());
   }
 
+  // Once the last commits are durable, they do not depend on the return of this node.
   Progress wait_until_durable(TimePoint now) {
-    if (durability_->get_epochs().durable >= *last_epoch_) {
-      return fmt::format("node {} exits without leaving the view; epoch {} is durable",
-                         context_.self.node, *last_epoch_);
+    const bool is_durable = durability_->get_epochs().durable >= *last_epoch_;
+    if (!is_durable && now < start_time_ + settings_.get_quorum_timeout()) {
+      return std::nullopt;
     }
-    if (now >= start_time_ + settings_.get_quorum_timeout()) {
-      return make_error(ErrorCode::kUnavailable,
-                        "node {} exits without leaving the view; epoch {} is not durable",
-                        context_.self.node, *last_epoch_);
-    }
-    return std::nullopt;
+    return fmt::format("node {} exits without leaving the view; epoch {} is {}", context_.self.node,
+                       *last_epoch_, is_durable ? "durable" : "not durable yet");
   }
 
-  std::optional<Epoch> pause_epoch_;  // No write follows it.
+  Epoch durable_epoch_;
+  TimePoint durable_epoch_time_ = start_time_;  // When it last changed.
   std::optional<Epoch> last_live_epoch_;
   TimePoint last_live_time_;
   std::optional<Epoch> last_epoch_;

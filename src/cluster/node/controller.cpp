@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/replication/liveness_guard.h"
-#include "cluster/replication/split_guard.h"
+#include "cluster/guard/guard_messages.h"
+#include "cluster/membership/view_delta.h"
 
 namespace tessdb {
 namespace {
@@ -18,21 +18,39 @@ void answer_progress_query(const ActorContext& context, Endpoint worker, Lane la
 
 }  // namespace
 
-Controller::Controller(const ActorContext& context, std::optional<std::uint64_t> process_start_time)
+Controller::Controller(const ActorContext& context, std::optional<std::uint64_t> process_start_time,
+                       StandbyFiles standby_files)
     : context_(context),
       process_start_time_(process_start_time),
       malformed_messages_(context.metrics),
       durability_(context.self.node == kArbitratorId
                       ? nullptr
                       : std::make_unique<ControlDurability>(context)),
-      membership_(context, durability_.get()) {}
+      membership_(context, durability_.get()),
+      site_(context, membership_, durability_.get(), std::move(standby_files)) {}
+
+void Controller::handle_view_delta(Message message, const ViewDelta& delta, TimePoint now) {
+  const std::optional<View>& view = membership_.get_view();
+  if (view && !message.sender.is_client()) {
+    if (const std::optional<std::string> payload = expand_view_delta(*view, delta)) {
+      message.type = delta.type;
+      message.payload = *payload;
+      handle_message(message, now);
+    }
+  }
+}
 
 void Controller::handle_message(const Message& message, TimePoint now) {
   const MessageFamily family = get_family(message.type);
+  if (dispatch_message<ViewDelta>(
+          message, [&](const ViewDelta& delta) { handle_view_delta(message, delta, now); }) ||
+      site_.handle_message(message, now)) {
+    return;
+  }
   if (family == MessageFamily::kAdmin) {
     handle_admin_message(message, now);
-  } else if (message.sender.is_client() || answer_split_probe(context_.transport, message) ||
-             answer_liveness_probe(context_.transport, message) || exit_.handle_message(message)) {
+  } else if (message.sender.is_client() || answer_guard_probe(context_.transport, message) ||
+             exit_.handle_message(message)) {
     return;
   } else if (family == MessageFamily::kDurability && durability_) {
     durability_->handle_message(message, now);
@@ -56,7 +74,7 @@ void Controller::handle_message(const Message& message, TimePoint now) {
       answer_progress_query(context_, message.sender, query.lane);
     });
   } else if (!dispatch_message<ClusterStopped>(message, [&](const ClusterStopped& stopped) {
-               handle_cluster_stopped(stopped);
+               handle_cluster_stopped({message.sender.node, message.incarnation}, stopped, now);
              })) {
     membership_.handle_message(message, now);
     request_view_of_unknown_node(message);
@@ -72,7 +90,7 @@ void Controller::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
   if (peer.is_client()) {
     subscriptions_.remove_subscriber(peer);
     cancel_commands(peer);
-  } else {
+  } else if (!site_.handle_link_failure(peer, failure, reason)) {
     membership_.handle_link_failure(peer, failure, reason, now);
   }
 }
@@ -85,7 +103,7 @@ TimePoint Controller::poll(TimePoint now) {
   for (auto command = commands_.begin(); command != commands_.end();) {
     command = poll_command(*command, now) ? commands_.erase(command) : std::next(command);
   }
-  finish_cluster_stop();
+  finish_cluster_stop(now);
   clock_.poll(now);
   TimePoint deadline = membership_.poll(now);
   if (const std::optional<View>& view = membership_.get_view()) {
@@ -95,6 +113,7 @@ TimePoint Controller::poll(TimePoint now) {
     intent.placement_changes = std::move(changes);
     intent.placement_view = view->number;
   }
+  deadline = std::min(deadline, site_.poll(now));
   EpochNotification epochs;
   if (durability_) {
     const StopPhase stop_phase = durability_->get_stop_phase();
@@ -102,16 +121,19 @@ TimePoint Controller::poll(TimePoint now) {
     if (durability_->get_stop_phase() != stop_phase) {
       deadline = now;
     }
-    epochs = {membership_.is_serving(), durability_->get_epochs().announced,
+    epochs = {site_.is_serving(), durability_->get_epochs().announced,
               durability_->get_epochs().durable};
+    epochs.protected_epoch = site_.get_protected_epoch();
   }
+  deadline = std::min(deadline, site_.poll_log_reads(now));
   subscriptions_.publish_state(membership_.get_routing_view(), epochs, now);
-  return std::min(deadline, exit_.poll(membership_.is_saving_stop(), now));
+  return std::min(deadline, exit_.poll(now));
 }
 
 void Controller::handle_admin_message(const Message& message, TimePoint now) {
   bool is_known = dispatch_message<StatusRequest>(message, [&](const StatusRequest& request) {
     NodeStatus status = membership_.get_status(now);
+    site_.fill_status(status);
     status.request_id = request.request_id;
     status.process_start_time = process_start_time_;
     status.load = load_monitor_.get_load();
@@ -208,29 +230,34 @@ bool Controller::poll_command(RunningCommand& command, TimePoint now) {
   context_.transport.send(command.client, reply);
   if (command.operation->ends_process(reply.status)) {
     is_intent_final_ = true;
-    exit_.start_exit(/*is_cluster_stop=*/false);
+    exit_.start_exit(durability_ && durability_->get_stop_phase() >= StopPhase::kStopped, now);
   }
   return true;
 }
 
-void Controller::handle_cluster_stopped(const ClusterStopped& stopped) {
-  if (stopped.arbitrator == context_.incarnation && !exit_.is_started()) {
+// A node that was absent may learn of a stop after the cluster has started again.
+void Controller::handle_cluster_stopped(Member sender, const ClusterStopped& stopped,
+                                        TimePoint now) {
+  const std::optional<View>& view = membership_.get_view();
+  const bool is_outdated =
+      view && view->number > stopped.view && !contains_member(list_live_nodes(*view), sender);
+  if (stopped.arbitrator == context_.incarnation && !exit_.is_started() && !is_outdated) {
     spdlog::info("exiting after a clean stop of the cluster");
-    membership_.stop_voting();
-    exit_.start_exit(/*is_cluster_stop=*/true);
+    exit_.start_exit(/*is_cluster_stop=*/true, now);
   }
 }
 
-void Controller::finish_cluster_stop() {
+void Controller::finish_cluster_stop(TimePoint now) {
   const StopPhase phase = durability_ ? durability_->get_stop_phase() : StopPhase::kRunning;
-  if (phase >= StopPhase::kStopped && !std::exchange(has_stopped_arbitrator_, true)) {
+  const bool is_stopped = phase >= StopPhase::kStopped;
+  if (!std::exchange(has_stopped_arbitrator_, is_stopped) && is_stopped) {
     spdlog::info("exiting after a clean stop at epoch {}", durability_->get_epochs().durable);
     context_.transport.send(get_control_endpoint(kArbitratorId),
-                            ClusterStopped{membership_.get_view()->arbitrator.incarnation});
+                            ClusterStopped{membership_.get_view()->arbitrator.incarnation,
+                                           membership_.get_view()->number});
   }
   if (phase == StopPhase::kExiting) {
-    membership_.stop_voting();
-    exit_.start_exit(/*is_cluster_stop=*/true);
+    exit_.start_exit(/*is_cluster_stop=*/true, now);
   }
 }
 

@@ -132,6 +132,7 @@ TEST_P(DeclarationTest, HistoriesOfOppositeDeclarationsDoNotMerge) {
 
   // After a power loss, nothing shows which of the two is current.
   cluster.cut_power({second});
+  cluster.run_for(30s);  // No heartbeat of the process that served is in flight afterwards.
   cluster.start_nodes({0, 1, 2});
   cluster.run_for(5s);
   EXPECT_THAT(cluster.list_serving({1, 2}), testing::IsEmpty());

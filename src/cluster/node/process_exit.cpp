@@ -1,42 +1,103 @@
 #include "cluster/node/process_exit.h"
 
-#include <spdlog/spdlog.h>
-
-#include "cluster/replication/witness_store_messages.h"
+#include "cluster/replication/mirror_files.h"
+#include "common/errors.h"
 
 namespace tessdb {
 
-void ProcessExit::start_exit(bool is_cluster_stop) {
-  if (std::exchange(is_started_, true)) {
+void ProcessExit::start_exit(bool is_cluster_stop, TimePoint now) {
+  if (is_started()) {
     return;
+  }
+  start_time_ = now;
+  // Such a process has neither answered nor acknowledged anything.
+  if (!membership_.is_ready()) {
+    return request_exit({});
+  }
+  if (is_cluster_stop) {
+    membership_.stop_voting();
   }
   for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
     context_.transport.send(get_worker_endpoint(context_.self.node, index),
-                            CloseWitnessLogs{is_cluster_stop});
+                            CloseLogs{is_cluster_stop});
   }
 }
 
 bool ProcessExit::handle_message(const Message& message) {
-  return dispatch_message<CloseWitnessLogs>(message, [&](const auto&) { ++closed_worker_count_; });
+  return dispatch_message<LogsClosed>(
+             message, [&](LogsClosed& closed) { add_log_ends(std::move(closed)); }) ||
+         dispatch_message<LogsSaved>(message, [&](const LogsSaved& saved) {
+           ++saved_worker_count_;
+           has_failed_write_ |= !saved.is_ok;
+         });
 }
 
-TimePoint ProcessExit::poll(bool is_saving_voter_state, TimePoint now) {
-  if (!is_started_ || is_requested_) {
+// The successor compares its logs with the record, so the record need not wait for their writes.
+void ProcessExit::add_log_ends(LogsClosed closed) {
+  ends_.generation = closed.ends.generation;
+  ends_.replicas.merge(closed.ends.replicas);
+  ends_.witnesses.merge(closed.ends.witnesses);
+  ends_.views.merge(closed.ends.views);
+  lacks_inherited_log_ |= closed.lacks_inherited_log;
+  if (++closed_worker_count_ == context_.get_worker_count()) {
+    membership_.record_exit(make_exit_record());
+  }
+}
+
+ExitRecord ProcessExit::make_exit_record() const {
+  ExitRecord record = lacks_inherited_log_ ? ExitRecord{} : membership_.get_exit_record();
+  record.incarnations.push_back(context_.incarnation);
+  if (ends_.generation != 0) {
+    const LogEnds inherited = std::exchange(record.ends, ends_);
+    record.ends.is_mirrored = inherited.is_mirrored && inherited.generation == ends_.generation;
+    // The workers may not have read these logs yet.
+    for (const auto& [partition, end] : inherited.witnesses) {
+      if (inherited.generation == ends_.generation) {
+        record.ends.witnesses[partition] = std::max(record.ends.witnesses[partition], end);
+      }
+    }
+  }
+  if (durability_ != nullptr) {
+    record.announced_epoch = std::max(record.announced_epoch, durability_->get_epochs().announced);
+    record.durable_epoch = std::max(record.durable_epoch, durability_->get_epochs().durable);
+  }
+  return record;
+}
+
+// A disk that is only slow gets command_timeout for its backlog.
+TimePoint ProcessExit::get_deadline() const {
+  const bool is_disk_failing = membership_.get_peers().get_self().report.cannot_sync_votes ||
+                               (durability_ != nullptr && durability_->has_disk_error());
+  return start_time_ + (is_disk_failing ? context_.config.durability.disk_timeout
+                                        : context_.config.membership.command_timeout);
+}
+
+TimePoint ProcessExit::poll(TimePoint now) {
+  if (!is_started() || is_requested_) {
     return kNever;
   }
-  deadline_ = std::min(deadline_, now + context_.config.durability.disk_timeout);
-  if (is_saving_voter_state && now < deadline_) {
-    return deadline_;
+  const bool is_finished =
+      saved_worker_count_ == context_.get_worker_count() && !membership_.is_saving_stop();
+  if (!is_finished && now < get_deadline()) {
+    return get_deadline();
   }
-  if (closed_worker_count_ < context_.get_worker_count()) {
-    if (now < deadline_) {
-      return deadline_;
-    }
-    spdlog::warn("exiting although the witness logs have not reached the disk within disk_timeout");
-  }
-  is_requested_ = true;
-  context_.process.request_exit({});
+  request_exit(is_finished && !has_failed_write_
+                   ? Status()
+                   : make_error(ErrorCode::kIoError,
+                                "the logs and the voter state did not reach data_directory {} "
+                                "within {} ms, so this exit counts as a crash",
+                                context_.config.get_process(context_.self.node).data_directory,
+                                (now - start_time_) / 1ms));
   return kNever;
+}
+
+void ProcessExit::request_exit(Status status) {
+  is_requested_ = true;
+  if (status.is_ok() && context_.shared_memory != nullptr) {
+    remove_mirror_files(*context_.shared_memory,
+                        [&](Incarnation writer) { return writer == context_.incarnation; });
+  }
+  context_.process.request_exit(std::move(status));
 }
 
 }  // namespace tessdb

@@ -111,22 +111,46 @@ TEST_P(RestartTest, OutdatedReplicaServesFromTheLogOfTheArbitratorAfterADeclarat
   EXPECT_GT(cluster.get_status(1).durable_epoch, durable);
 }
 
+struct Rollback {
+  Epoch durable;
+  sim::DiskImage current_image;
+};
+
+// Reaches the view `groups`, cuts the power of all processes, and gives node 1 an old disk.
+Rollback roll_back_last_replica(TestCluster& cluster, const std::string& groups) {
+  cluster.form_cluster();
+  cluster.crash_nodes({2});
+  cluster.run_for(300ms);
+  if (groups.ends_with("s4 w0")) {
+    cluster.pause_node(4, 2s);
+  }
+  EXPECT_TRUE(cluster.wait_for_groups(1, groups, 100ms));
+  const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+  cluster.run_for(1s);
+  const Epoch durable = cluster.get_status(1).durable_epoch;
+  cluster.cut_power(cluster.list_processes());
+  Rollback rollback{durable, cluster.get_disk(1).get_image()};
+  cluster.get_disk(1).set_image(old_image);
+  return rollback;
+}
+
+TEST_P(RestartTest, WitnessFilesRepairARolledBackLastReplicaAfterAPowerLoss) {
+  for (const std::string groups : {"1 s2 w0", "1 s2 w3 w4 | 3 4", "1 s2 w0 | 3 s4 w0"}) {
+    TestCluster cluster(groups == "1 s2 w0" ? 1 : 2, 2, GetParam());
+    const Epoch durable = roll_back_last_replica(cluster, groups).durable;
+    cluster.start_nodes(cluster.list_processes());
+    ASSERT_TRUE(cluster.wait_until_serving(cluster.list_processes(), 5s)) << groups;
+    EXPECT_GE(cluster.get_view(1).restart_epochs.at(0), durable);
+  }
+}
+
 TEST_P(RestartTest, RolledBackLastReplicaWaitsForItsCurrentDisk) {
   for (const std::string groups : {"1 s2 w0", "1 s2 w3 w4 | 3 4", "1 s2 w0 | 3 s4 w0"}) {
     TestCluster cluster(groups == "1 s2 w0" ? 1 : 2, 2, GetParam());
-    cluster.form_cluster();
-    cluster.crash_nodes({2});
-    cluster.run_for(300ms);
-    if (groups.ends_with("s4 w0")) {
-      cluster.pause_node(4, 2s);
+    const auto [durable, current_image] = roll_back_last_replica(cluster, groups);
+    for (const std::uint16_t node : cluster.list_processes()) {
+      cluster.get_disk(node).remove_files_with_prefix("witness.");
     }
-    ASSERT_TRUE(cluster.wait_for_groups(1, groups, 100ms));
-    const sim::DiskImage old_image = cluster.get_disk(1).get_image();
-    cluster.run_for(1s);
-    const Epoch durable = cluster.get_status(1).durable_epoch;
-    cluster.cut_power(cluster.list_processes());
-    const sim::DiskImage current_image = cluster.get_disk(1).get_image();
-    cluster.get_disk(1).set_image(old_image);
     cluster.start_nodes(cluster.list_processes());
     cluster.run_for(5s);
     EXPECT_EQ(cluster.get_view(1).get_generation(), 1) << groups;
@@ -148,7 +172,8 @@ TEST_P(RestartTest, DeclarationAcceptsTheRollbackOfTheOnlyLiveNode) {
   cluster.run_for(300ms);
   const sim::DiskImage old_image = cluster.get_disk(1).get_image();
   cluster.run_for(1s);
-  cluster.cut_power({0, 1});  // The arbitrator loses the log.
+  cluster.cut_power({0, 1});
+  cluster.get_disk(0).remove_files_with_prefix("witness.");
   cluster.get_disk(1).set_image(old_image);
   cluster.start_nodes({0, 1, 2});
   cluster.run_for(3s);
@@ -254,7 +279,8 @@ TEST_P(RestartTest, LossOfTheOnlyLiveDiskNeedsAnOperatorOnlyIfADurableEpochIsLos
     ASSERT_TRUE(cluster.wait_for_groups(0, "1 s2 w0", 1s));
     cluster.run_for(has_later_epochs ? 1s : 0s);
     const Epoch durable = cluster.get_status(1).durable_epoch;
-    cluster.cut_power({0, 1});  // The arbitrator loses the log.
+    cluster.cut_power({0, 1});
+    cluster.get_disk(0).remove_files_with_prefix("witness.");
     cluster.get_disk(1).set_image({});
     cluster.get_network().heal_partitions();
     cluster.start_nodes({0, 1});
@@ -342,8 +368,9 @@ TEST_P(RestartTest, DrainHandsOverAndRefusesTheLastReplica) {
   EXPECT_THAT(cluster.list_serving({1, 2}), ElementsAre(2));
   EXPECT_THAT(cluster.run_command(2, DrainCommand{.is_forced = true}).text,
               HasSubstr("is durable"));
-  cluster.run_for(5ms);  // The exit follows the reply, once the workers have closed their logs.
-  EXPECT_EQ(cluster.get_exit_statuses().size(), 2);
+  cluster.run_for(20ms);  // The exit follows the reply, once the logs and votes are synced.
+  ASSERT_EQ(cluster.get_exit_statuses().size(), 2);
+  EXPECT_EQ(to_string(cluster.get_exit_statuses().at(2)), "ok");
 }
 
 TEST_P(RestartTest, DrainedNodeStaysUntilItsCommitsAreDurable) {

@@ -30,6 +30,8 @@ class Subscriptions {
   std::map<Endpoint, SubscribeRequest> request_by_client_;
   ViewNumber view_number_;
   Buffer view_frame_;
+  Buffer forkless_view_frame_;  // For the clients without SubscribeRequest::knows_forks.
+  Epoch min_durable_;
   EpochNotification epochs_;
 };
 

@@ -9,7 +9,8 @@ WitnessWorker::WitnessWorker(const ActorContext& context, FileSystem* shared_mem
       replication_(context, shared_memory) {}
 
 void WitnessWorker::handle_message(const Message& message, TimePoint now) {
-  if (message.sender.is_client() || replication_.handle_liveness_probe(message)) {
+  if (message.sender.is_client() || (replication_.is_closed() && !is_from_disk_lane(message)) ||
+      replication_.handle_guard_message(message, now)) {
     return;
   }
   if (get_family(message.type) == MessageFamily::kReplication) {
@@ -31,7 +32,7 @@ void WitnessWorker::handle_link_failure(Endpoint peer, LinkFailure failure, std:
 
 TimePoint WitnessWorker::poll(TimePoint now) {
   const TimePoint deadline = replication_.poll(now);
-  return std::min(deadline, monitor_.poll(now));
+  return replication_.is_closed() ? deadline : std::min(deadline, monitor_.poll(now));
 }
 
 }  // namespace tessdb

@@ -7,7 +7,6 @@ namespace tessdb {
 Worker::Worker(const ActorContext& context)
     : context_(context),
       malformed_messages_(context.metrics),
-      liveness_guard_(context),
       transactions_(context),
       durability_(context),
       monitor_(context),
@@ -16,10 +15,18 @@ Worker::Worker(const ActorContext& context)
       }) {
   transactions_.set_log_checks([this] { return replication_.has_log_backlog(); },
                                [this] { return replication_.is_log_full(); });
-  transactions_.set_liveness_guard(liveness_guard_);
+  transactions_.set_release_condition(guard_condition_);
+  transactions_.set_view_dependencies(replication_.get_view_dependencies());
 }
 
 void Worker::handle_message(const Message& message, TimePoint now) {
+  // A closed worker is silent to its peers, and only redirects clients.
+  if (replication_.is_closed() && !is_from_disk_lane(message) &&
+      (get_family(message.type) != MessageFamily::kClient ||
+       message.type == TermConfirmationRequest::kType)) [[unlikely]] {
+    return;
+  }
+  site_.check_lease(now);
   switch (get_family(message.type)) {
     case MessageFamily::kClient:
     case MessageFamily::kTransaction:
@@ -39,12 +46,7 @@ void Worker::handle_message(const Message& message, TimePoint now) {
       }
       break;
     case MessageFamily::kMembership:
-      if (!answer_split_probe(context_.transport, message) &&
-          !replication_.handle_liveness_probe(message) &&
-          !liveness_guard_.handle_message(message, now) &&
-          !dispatch_message<SplitProbeReply>(message, [&](const SplitProbeReply& reply) {
-            replication_.handle_split_reply(message.sender, reply, now);
-          })) {
+      if (!replication_.handle_guard_message(message, now)) {
         monitor_.handle_message(message, now);
       }
       break;
@@ -52,38 +54,38 @@ void Worker::handle_message(const Message& message, TimePoint now) {
       durability_.handle_message(message, now);
       break;
     case MessageFamily::kLocal:
-      if (dispatch_message<EpochUpdate>(
-              message, [&](EpochUpdate& update) { handle_epoch_update(message, update, now); })) {
+      if (dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) {
+            handle_epoch_update(message, update, now);
+          })) {
         break;
       }
       visit_components([&](auto& component) {
         component.handle_message(message, now);
         if constexpr (std::is_same_v<decltype(component), TransactionService&>) {
           dispatch_message<InstallView>(message, [&](const InstallView& install) {
+            mirror_.start_generation(install.view.get_generation(),
+                                     install.view.topology.get_partition_count());
             install_topology(install.view.topology, now);
-            liveness_guard_.install_view(install.view, now);
           });
         }
       });
+      [[fallthrough]];
+    case MessageFamily::kAdmin:
+      site_.handle_message(message, now);
       break;
     case MessageFamily::kSession:
-    case MessageFamily::kAdmin:
       break;
   }
   malformed_messages_.record_if_malformed(message, now);
 }
 
-void Worker::handle_epoch_update(Message message, EpochUpdate& update, TimePoint now) {
+void Worker::handle_epoch_update(const Message& message, const EpochUpdate& update, TimePoint now) {
   replication_.handle_message(message, now);
-  update.is_refusal_for_backlog = update.write_refusal.is_ok();
-  if (update.write_refusal.is_ok()) {
-    update.write_refusal = replication_.check_log_memory();
-  }
-  if (Status status = durability_.check_log_backlog(update); update.write_refusal.is_ok()) {
-    update.write_refusal = std::move(status);
-  }
-  const std::string payload = encode_to_string(update);
-  message.payload = payload;
+  mirror_.record_epochs(update.announced, update.durable, now);
+  const Status memory_status =
+      update.write_refusal.is_ok() ? replication_.check_log_memory() : Status();
+  const Status disk_status = durability_.check_log_backlog(update);
+  transactions_.set_backlog_refusal(memory_status.is_ok() ? disk_status : memory_status);
   transactions_.handle_message(message, now);
 }
 
@@ -97,6 +99,7 @@ void Worker::install_topology(const Topology& topology, TimePoint now) {
     if (!std::ranges::binary_search(partitions, partition)) {
       replication_.remove_partition(partition, now);
       durability_.remove_partition(partition);
+      mirror_.record_end(partition, std::nullopt);
     }
   }
   for (const PartitionId partition : partitions) {
@@ -110,19 +113,35 @@ void Worker::install_topology(const Topology& topology, TimePoint now) {
 
 void Worker::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                                  TimePoint now) {
+  if (site_.handle_link_failure(peer, reason, now)) {
+    return;
+  }
   visit_components(
       [&](auto& component) { component.handle_link_failure(peer, failure, reason, now); });
 }
 
+// No frame leaves before this returns, so the mirror precedes each acknowledgement and reply.
 TimePoint Worker::poll(TimePoint now) {
+  const TimePoint deadline = poll_components(now);
+  if (mirror_.is_active()) {
+    replication_.update_mirror(mirror_);
+  }
+  return deadline;
+}
+
+TimePoint Worker::poll_components(TimePoint now) {
+  if (replication_.is_closed()) [[unlikely]] {
+    return std::min({transactions_.poll(now), replication_.poll(now), durability_.poll(now)});
+  }
   monitor_.set_restoring(replication_.is_restoring());
   replication_.set_fenced(monitor_.is_fenced());
   if (transactions_.has_done_long_work()) [[unlikely]] {
     monitor_.record_long_work();
   }
-  TimePoint deadline = kNever;
+  site_.check_lease(now);
+  TimePoint deadline = site_.poll(now);
   visit_components([&](auto& component) { deadline = std::min(deadline, component.poll(now)); });
-  return std::min(deadline, liveness_guard_.poll(now));
+  return deadline;
 }
 
 }  // namespace tessdb

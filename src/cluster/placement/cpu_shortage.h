@@ -36,6 +36,7 @@ class CpuShortageDetector {
  private:
   CpuShortage shortage_ = CpuShortage::kNone;
   std::deque<CpuShortage> recent_shortages_;  // Of single intervals.
+  int slowed_interval_count_ = 0;
   int recovered_interval_count_ = 0;
 };
 

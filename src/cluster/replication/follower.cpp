@@ -66,6 +66,7 @@ void Follower::handle_message(Member sender, const Message& message, TimePoint n
   }
   dispatch_message<LogBatch>(message, [&](const LogBatch& batch) {
     if (accept_header(batch.header, 1, now)) {
+      context_.view_dependencies->record_view(batch.last_view);
       log_.append_encoded(batch.records.bytes);
       visit_encoded<RelayedFrame>(batch.relayed_frames, [&](const RelayedFrame& relayed) {
         context_.actor.transport.get_send_buffer(relayed.receiver, Urgency::kPaced)
@@ -201,11 +202,16 @@ TimePoint Follower::poll(TimePoint now) {
   if (log_.is_complete()) {
     copy_.reset();
   }
+  const std::uint64_t copy_bytes_per_second = copy_ ? copy_->get_bytes_per_second(now) : 0;
+  // A paused copy has no piece to acknowledge.
+  needs_ack_ |= has_paused_copy_ && copy_bytes_per_second > 0;
   if (needs_ack_ && !is_backlogged) {
     needs_ack_ = false;
+    has_paused_copy_ = copy_ && copy_bytes_per_second == 0;
     context_.send(primary_.node,
-                  StreamAck{header_, is_admissible, copy_ ? copy_->get_bytes_per_second(now) : 0,
-                            is_learner ? log_.get_synced_lsn() : synced_lsn_, backfill_lsn_});
+                  StreamAck{header_, is_admissible, copy_bytes_per_second,
+                            is_learner ? log_.get_synced_lsn() : synced_lsn_,
+                            is_learner ? log_.get_buffer().get_base().lsn : backfill_lsn_});
   }
   return std::min(retransmit_time_, poll_deferred_commit(now));
 }

@@ -70,6 +70,7 @@ class Follower {
   std::optional<Lsn> backfill_lsn_;
   bool accepts_copy_ = true;
   bool needs_ack_ = false;
+  bool has_paused_copy_ = false;  // By the last acknowledgement.
   bool was_admissible_ = false;
   bool defers_commits_ = false;
   Lsn deferred_commit_lsn_ = 0;  // 0 if there is none.

@@ -8,25 +8,40 @@
 
 namespace tessdb {
 
+Epoch find_min_restart_epoch(const GroupView& group, LogPosition position) {
+  Epoch epoch;
+  const auto add_seal = [&](const Seal& seal) {
+    if (seal.state == SealState::kResumed && position.term >= seal.return_term) {
+      epoch = seal.resume_epoch;
+    }
+  };
+  std::ranges::for_each(group.earlier_seals, add_seal);
+  if (group.seal) {
+    add_seal(*group.seal);
+  }
+  return epoch;
+}
+
 WriteWitnessPiece make_write_request(const ReplicationContext& context, PartitionId partition,
                                      LogPosition base, LogPosition last, ByteView records) {
   const View& view = context.view;
-  return {.header = {view.cluster_id,
-                     partition,
-                     view.topology.get_group(partition),
-                     view.number,
-                     view.get_generation(),
-                     base,
-                     last,
-                     {},
-                     context.get_witness_log_limit(),
-                     context.common_durable_lsns.at(partition)},
+  return {.header = {.cluster_id = view.cluster_id,
+                     .partition = partition,
+                     .group = view.topology.get_group(partition),
+                     .view = view.number,
+                     .generation = view.get_generation(),
+                     .base = base,
+                     .last = last,
+                     .max_group_bytes = context.get_witness_log_limit(),
+                     .common_durable_lsn = context.common_durable_lsns.at(partition),
+                     .min_restart_epoch = find_min_restart_epoch(view.get_group(partition), last)},
           .records = {records}};
 }
 
 void LogArchive::reset(LogPosition position) {
   remove_oldest_pieces(pieces_.size());
   end_ = position;
+  discard_ids(std::exchange(increments_, {end_, end_}).ids);
   has_dropped_piece_ = false;
 }
 
@@ -37,14 +52,46 @@ LogArchive::Piece LogArchive::register_piece(LogPiece contents, LogPosition last
   memory_bytes_ += size;
   unwritten_lsns_.push_back(contents.base.lsn + 1);
   unsynced_lsns_.insert(contents.base.lsn + 1);
-  return {++context_.last_witness_piece, size, std::move(contents), last};
+  return {++context_.last_witness_piece, size, std::move(contents), last,
+          find_min_restart_epoch(context_.view.get_group(partition_), last)};
 }
 
 void LogArchive::append_piece(LogPiece piece, LogPosition last) {
   TESSDB_CHECK(piece.base == end_, "the piece follows LSN {}; expected LSN {}", piece.base.lsn,
                end_.lsn);
+  TESSDB_CHECK(last >= increments_.end);
   pieces_.push_back(register_piece(std::move(piece), last));
   end_ = last;
+  pieces_.back().increment_ids = std::exchange(increments_, {end_, end_}).ids;
+}
+
+void LogArchive::append_increment(const LogPiece& piece, LogPosition last) {
+  TESSDB_CHECK(piece.base == increments_.end && !writing_increment_);
+  WriteWitnessPiece request =
+      make_write_request(context_, partition_, piece.base, last, piece.records);
+  request.id = increments_.ids.emplace_back(++context_.last_witness_piece);
+  request.header.is_increment = true;
+  context_.send_to_witness_store(request);
+  writing_increment_ = request.id;
+  increments_.end = last;
+  if (memory_bytes_ == 0) {
+    stall_time_ = kNever;
+  }
+}
+
+bool LogArchive::needs_piece() const {
+  constexpr std::size_t kMaxIncrementCount = 256;
+  return increments_.has_failed || increments_.ids.size() >= kMaxIncrementCount;
+}
+
+LogPosition LogArchive::find_synced_end(bool includes_backfill) const {
+  for (const Lsn lsn : unsynced_lsns_) {
+    if (const Piece& piece = pieces_[find_piece_index(lsn)];
+        includes_backfill || !piece.is_backfilled) {
+      return piece.contents.base;
+    }
+  }
+  return increments_.synced_end;
 }
 
 void LogArchive::prepend_piece(LogPiece piece) {
@@ -58,8 +105,12 @@ void LogArchive::prepend_stored_piece(const StoredWitnessPiece& stored) {
   const WitnessPieceHeader& header = stored.header;
   TESSDB_CHECK(header.last == get_base());
   total_bytes_ += header.record_bytes;
-  pieces_.push_front(
-      {stored.id, header.record_bytes, {header.base, {}, header.last.lsn}, header.last});
+  // A piece that leads to a record of a later generation has survived its own.
+  pieces_.push_front({stored.id,
+                      header.record_bytes,
+                      {header.base, {}, header.last.lsn},
+                      header.last,
+                      header.generation < generation_ ? Epoch{} : header.min_restart_epoch});
 }
 
 // Two logs that hold one position are equal up to it, whatever their generations.
@@ -74,6 +125,9 @@ bool LogArchive::take_preceding_pieces(LogArchive& other) {
     other.total_bytes_ -= piece->size;
     total_bytes_ += piece->size;
     pieces_.push_front(*piece);
+    if (other.generation_ < generation_) {
+      pieces_.front().min_restart_epoch = {};
+    }
   }
   other.pieces_.erase(other.pieces_.begin(), end);
   has_dropped_piece_ = other.has_dropped_piece_;
@@ -101,6 +155,7 @@ WriteWitnessPiece LogArchive::make_piece_request(const Piece& piece) const {
                                                  piece.last, piece.contents.records);
   request.id = piece.id;
   request.header.generation = generation_;
+  request.header.min_restart_epoch = piece.min_restart_epoch;
   request.is_backfilled = piece.is_backfilled;
   return request;
 }
@@ -138,6 +193,9 @@ void LogArchive::handle_message(const Message& message, TimePoint now) {
 }
 
 void LogArchive::handle_written(const WitnessPieceWritten& written, TimePoint now) {
+  if (written.id == writing_increment_) {
+    return handle_written_increment(written, now);
+  }
   const auto entry = writing_lsns_.extract(written.id);
   if (entry) {
     stall_time_ = written.is_ok ? kNever : now;
@@ -151,10 +209,26 @@ void LogArchive::handle_written(const WitnessPieceWritten& written, TimePoint no
     backfilled_memory_bytes_ -= piece->is_backfilled ? piece->size : 0;
     unsynced_lsns_.erase(entry.mapped());
     std::string().swap(piece->contents.records);
+    discard_ids(std::exchange(piece->increment_ids, {}));
     return;
   }
   unwritten_lsns_.push_back(entry.mapped());
   retry_time_ = now + context_.actor.config.durability.disk_retry_interval;
+}
+
+void LogArchive::handle_written_increment(const WitnessPieceWritten& written, TimePoint now) {
+  writing_increment_.reset();
+  stall_time_ = written.is_ok ? kNever : now;
+  if (!increments_.ids.empty()) {  // Otherwise a piece has replaced it.
+    increments_.has_failed = !written.is_ok;
+    increments_.synced_end = written.is_ok ? increments_.end : increments_.synced_end;
+  }
+}
+
+void LogArchive::discard_ids(std::vector<WitnessPieceId> ids) const {
+  if (!ids.empty()) {
+    context_.send_to_witness_store(DiscardWitnessPieces{partition_, std::move(ids)});
+  }
 }
 
 void LogArchive::handle_read(const WitnessPieceRead& read) {
@@ -177,7 +251,7 @@ void LogArchive::handle_read(const WitnessPieceRead& read) {
 
 TimePoint LogArchive::poll(TimePoint now) {
   const TimePoint deadline = write_pieces(now);
-  if (!writing_lsns_.empty()) {
+  if (!writing_lsns_.empty() || writing_increment_) {
     stall_time_ = std::min(stall_time_, now + context_.actor.config.durability.disk_timeout);
   }
   return std::min(deadline, stall_time_ > now ? stall_time_ : kNever);
@@ -213,20 +287,19 @@ void LogArchive::handle_eviction(WitnessPieceId id) {
 }
 
 void LogArchive::remove_oldest_pieces(std::size_t count) {
-  DiscardWitnessPieces discard{partition_};
+  std::vector<WitnessPieceId> ids;
   for (; count > 0; --count) {
     const Piece& piece = pieces_.front();
     total_bytes_ -= piece.size;
     memory_bytes_ -= piece.contents.records.size();
     backfilled_memory_bytes_ -= piece.is_backfilled ? piece.contents.records.size() : 0;
     unsynced_lsns_.erase(piece.contents.base.lsn + 1);
-    discard.ids.push_back(piece.id);
+    ids.push_back(piece.id);
+    std::ranges::copy(piece.increment_ids, std::back_inserter(ids));
     pieces_.pop_front();
   }
-  if (!discard.ids.empty()) {
-    std::erase_if(unwritten_lsns_, [&](Lsn lsn) { return lsn <= get_base().lsn; });
-    context_.send_to_witness_store(discard);
-  }
+  std::erase_if(unwritten_lsns_, [&](Lsn lsn) { return lsn <= get_base().lsn; });
+  discard_ids(std::move(ids));
 }
 
 }  // namespace tessdb

@@ -14,6 +14,14 @@ constexpr std::size_t kMinChunkBytes = 256;
 constexpr std::size_t kMaxChunkBytes = 64 * kKiB;
 constexpr std::size_t kPrefetchDistance = kKiB;
 
+// Precedes the appending of `size` bytes. A chunk is reused long after it has left the cache.
+void prefetch_free_memory(const Buffer& bytes, std::size_t size) {
+  if (const std::size_t offset = bytes.size() + std::max(size, kPrefetchDistance);
+      offset + kPrefetchDistance <= bytes.capacity()) {
+    prefetch_memory(bytes.data() + offset, std::min(size, kPrefetchDistance));
+  }
+}
+
 }  // namespace
 
 void LogBuffer::reset(LogPosition base) {
@@ -23,32 +31,47 @@ void LogBuffer::reset(LogPosition base) {
   chunks_.clear();
 }
 
-void LogBuffer::append(const LogRecord& record) {
-  const LogPosition tail = get_tail();
-  TESSDB_CHECK(record.position.lsn == tail.lsn + 1 && record.position.term >= tail.term,
-               "record {}:{} follows tail {}:{}", record.position.term, record.position.lsn,
-               tail.term, tail.lsn);
-  const std::size_t size = kRecordHeaderSize + record.payload.size();
-  if (chunks_.empty() || chunks_.back().bytes->size() + size > chunks_.back().bytes->capacity()) {
-    add_chunk(size);
-  }
-  Chunk& chunk = chunks_.back();
-  // A chunk is reused long after it has left the processor's cache.
-  if (const std::size_t offset = chunk.bytes->size() + std::max(size, kPrefetchDistance);
-      offset + kPrefetchDistance <= chunk.bytes->capacity()) {
-    prefetch_memory(chunk.bytes->data() + offset, std::min(size, kPrefetchDistance));
-  }
-  append_log_record(*chunk.bytes, record);
-  chunk.record_ends.push_back(chunk.bytes->size());
-  end_offset_ += size;
-  if (record.position.term == tail.term) {
-    term_ends_.back() = record.position;
+inline bool LogBuffer::has_capacity(std::size_t size) const {
+  return !chunks_.empty() &&
+         chunks_.back().bytes->size() + size <= chunks_.back().bytes->capacity();
+}
+
+inline void LogBuffer::advance_tail(LogPosition position) {
+  LogPosition& tail = term_ends_.back();
+  TESSDB_CHECK(position.lsn == tail.lsn + 1 && position.term >= tail.term,
+               "record {}:{} follows tail {}:{}", position.term, position.lsn, tail.term, tail.lsn);
+  if (position.term == tail.term) [[likely]] {
+    tail.lsn = position.lsn;
   } else {
-    term_ends_.push_back(record.position);
+    term_ends_.push_back(position);
   }
 }
 
+void LogBuffer::append(const LogRecord& record) {
+  const std::size_t size = kRecordHeaderSize + record.payload.size();
+  if (!has_capacity(size)) [[unlikely]] {
+    add_chunk(size);
+  }
+  advance_tail(record.position);
+  Chunk& chunk = chunks_.back();
+  prefetch_free_memory(*chunk.bytes, size);
+  append_log_record(*chunk.bytes, record);
+  chunk.record_ends.push_back(chunk.bytes->size());
+  end_offset_ += size;
+}
+
 void LogBuffer::append_encoded(ByteView records) {
+  // Usually the last chunk takes all records, with one copy.
+  if (has_capacity(records.size())) {
+    Chunk& chunk = chunks_.back();
+    prefetch_free_memory(*chunk.bytes, records.size());
+    chunk.bytes->append(records);
+    end_offset_ += records.size();
+    while (const std::optional<LogRecord> record = consume_log_record(records)) {
+      advance_tail(record->position);
+      chunk.record_ends.push_back(chunk.bytes->size() - records.size());
+    }
+  }
   while (const std::optional<LogRecord> record = consume_log_record(records)) {
     append(*record);
   }

@@ -39,6 +39,13 @@ struct LogPiece {
   Lsn last_lsn = 0;
 };
 
+// Returns std::nullopt unless `record` is a close record.
+inline std::optional<Epoch> find_closed_epoch(const LogRecord& record) {
+  return record.type == RecordType::kEpochClose
+             ? std::optional(Decoder(record.payload).read<Epoch>())
+             : std::nullopt;
+}
+
 enum class ReadDirection : std::uint8_t { kForward, kBackward };
 
 // The records of one partition after a base position, in memory. Not thread-safe.
@@ -111,7 +118,10 @@ class LogBuffer {
   };
 
   [[nodiscard]] const Chunk& find_chunk(Lsn lsn) const;
+  // Returns true if the last chunk can take `size` more bytes.
+  [[nodiscard]] bool has_capacity(std::size_t size) const;
   void add_chunk(std::size_t record_size);
+  void advance_tail(LogPosition position);
 
   LogPosition base_;
   std::vector<LogPosition> term_ends_{LogPosition{}};  // Covers the base; the last one is the tail.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/replication/seal_fetcher.h"
 #include "common/errors.h"
+#include "protocol/commit_proof.h"
 
 namespace tessdb {
 namespace {
@@ -39,29 +39,15 @@ FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog&
           .request_id = request.request_id};
 }
 
-bool truncate_after_close(Epoch epoch, LogPiece& piece) {
-  ByteView remainder = piece.records;
-  while (const std::optional<LogRecord> record = consume_log_record(remainder)) {
-    if (record->type == RecordType::kEpochClose &&
-        Decoder(record->payload).read<Epoch>() >= epoch) {
-      piece.last_lsn = record->position.lsn;
-      piece.records.resize(piece.records.size() - remainder.size());
-      return true;
-    }
-  }
-  return false;
-}
-
 LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
                        LogState state, TimePoint start_time)
     : context_(context),
       partition_(partition),
       log_(log),
-      witness_sets_(get_group().list_witness_sets()),
       witnesses_(get_group().list_log_holders()),
       state_(std::min(state, LogState::kBlocked)),
       request_time_(start_time) {
-  TESSDB_CHECK(log.is_complete() && !witness_sets_.empty());
+  TESSDB_CHECK(log.is_complete() && !get_group().list_witness_sets().empty());
   sources_ = witnesses_;
   for (const std::vector<Member>& set : get_group().former_live_sets) {
     std::ranges::copy_if(set, std::back_inserter(sources_), [&](Member member) {
@@ -89,7 +75,13 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response, T
   // Only a more recent log may replace uncommitted records: it has all committed ones of this log.
   const bool has_changed =
       response.tail > log_.get_tail() && log_.merge_piece(response.piece, response.commit_lsn);
+  // A pause of either process says nothing about the rate, unlike the wait for a paced piece.
+  if ((has_changed || response.has_next_piece) &&
+      now - std::exchange(last_transfer_time_, now) > kBacklogSampleInterval / 5) {
+    backlog_sample_.reset();
+  }
   if (has_changed) {
+    context_.view_dependencies->record_views(response.views);
     handle_extension(sender, response, now);
   } else if (response.requester_tail == log_.get_tail() &&
              response.requester_commit_lsn == log_.get_commit_lsn()) {
@@ -110,7 +102,8 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response, T
 
 void LogFetcher::handle_extension(Member sender, const FetchResponse& response, TimePoint now) {
   for (auto& [node, holder] : holders_) {
-    holder.is_exhausted = holder.has_failed = false;
+    // The answers concerned the earlier tail, and no probe repeats them while pieces arrive.
+    holder.is_exhausted = holder.has_failed = holder.is_collecting = false;
     holder.availability = RecordAvailability::kAbsent;
   }
   if (!contains_member(get_group().witnesses, sender)) {
@@ -129,44 +122,23 @@ void LogFetcher::handle_extension(Member sender, const FetchResponse& response, 
   }
 }
 
-bool LogFetcher::includes_log_of(Member source) const {
+std::optional<LogPosition> LogFetcher::find_log_end(Member source) const {
+  if (source == context_.get_self()) {
+    return log_.get_tail();
+  }
   const auto tail = tails_.find(source);
-  return source == context_.get_self() || (tail != tails_.end() && tail->second <= log_.get_tail());
+  return tail != tails_.end() ? std::optional(tail->second) : std::nullopt;
 }
 
 // The former live nodes prove it even if all witnesses have restarted.
 bool LogFetcher::has_all_commits() const {
-  const auto is_included = [this](const std::vector<Member>& set) {
-    return std::ranges::any_of(set, std::bind_front(&LogFetcher::includes_log_of, this));
-  };
-  const auto& live_sets = get_group().former_live_sets;
-  return includes_witness_logs() ||
-         (!live_sets.empty() && std::ranges::all_of(live_sets, is_included));
-}
-
-// A set holds every record that was committed from its term until the next set's term. A primary
-// had all earlier commits when it wrote a record, so the term of the tail ends the search.
-bool LogFetcher::includes_witness_logs() const {
-  const LogPosition tail = log_.get_tail();
-  Term first_unknown_term =
-      std::max(tail.term, get_group().get_suspension_term(context_.get_self()));
-  // The seal commits records that a witness may lack, and the next commit follows the return.
-  if (const PartitionSeal* seal = find_complete_seal(context_.view, partition_)) {
-    if (tail < seal->end) {
-      return false;
-    }
-    first_unknown_term =
-        std::max(first_unknown_term, get_group().find_complete_seal()->return_term);
-  }
-  for (auto set = witness_sets_.rbegin(); set != witness_sets_.rend(); ++set) {
-    if (std::ranges::none_of(set->members, std::bind_front(&LogFetcher::includes_log_of, this))) {
-      return false;
-    }
-    if (set->term <= first_unknown_term) {
-      return true;
-    }
-  }
-  return false;
+  return tessdb::has_all_commits(
+      context_.view, partition_,
+      {.end = log_.get_tail(),
+       .suspension_term = get_group().get_suspension_term(context_.get_self()),
+       .closed_epoch = log_.get_state().get_closed_epoch(),
+       .replica_sets = get_group().former_live_sets,
+       .find_log_end = std::bind_front(&LogFetcher::find_log_end, this)});
 }
 
 bool LogFetcher::is_exhausted(Member witness) const {
@@ -213,10 +185,6 @@ bool LogFetcher::has_collecting_witness() const {
 }
 
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
-  // A pause says nothing about the rate.
-  if (now - std::exchange(last_progress_time_, now) > kBacklogSampleInterval / 5) {
-    backlog_sample_.reset();
-  }
   if (!backlog_sample_ || now >= backlog_sample_->first + kBacklogSampleInterval) {
     is_falling_behind_ = backlog_sample_ && remaining_record_count > backlog_sample_->second -
                                                                          backlog_sample_->second /
@@ -266,28 +234,14 @@ void LogFetcher::update_state() {
   }
 }
 
-bool LogFetcher::needs_restart_epoch() const {
-  if (!context_.is_fenced || context_.view.restart_epochs.empty()) {
-    return false;
-  }
-  const Epoch restart_epoch = context_.view.restart_epochs.back();
-  const Epoch epoch = log_.get_state().get_epoch();
-  if (epoch <= restart_epoch) {
-    return true;
-  }
-  // A log enters the next epoch before it closes the restart epoch, at which a restore ends.
-  LogPiece last = log_.get_buffer().copy_piece(log_.get_tail().lsn, ReadDirection::kForward, 1);
-  return epoch.generation == restart_epoch.generation && !last.records.empty() &&
-         !truncate_after_close(restart_epoch, last);
-}
-
 FetchRequest LogFetcher::make_request(std::uint64_t window_bytes) const {
   return {partition_,
           get_group().term,
           log_.summarize(),
           window_bytes,
           ++context_.last_fetch_request,
-          needs_restart_epoch()};
+          log_.get_state().get_closed_epoch(),
+          context_.is_fenced};
 }
 
 void LogFetcher::request_pieces(TimePoint now) {

@@ -11,9 +11,6 @@ namespace tessdb {
 // Returns the answer of a process that holds `log`, without a piece.
 FetchResponse make_fetch_response(const FetchRequest& request, const ReplicaLog& log);
 
-// Removes the records after the one that closes `epoch`. Returns false if `piece` has none.
-bool truncate_after_close(Epoch epoch, LogPiece& piece);
-
 // Extends the log of a replica from the logs of its group's witnesses and former live nodes. A
 // promoted node uses it before it becomes primary, and an absent replica while no primary can serve
 // its stream. If they lack a record, it asks all other processes, which may have witness files.
@@ -64,14 +61,12 @@ class LogFetcher {
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_exhausted(Member witness) const;
-  [[nodiscard]] bool includes_log_of(Member source) const;
-  [[nodiscard]] bool includes_witness_logs() const;
+  [[nodiscard]] std::optional<LogPosition> find_log_end(Member source) const;
   [[nodiscard]] bool has_recent_contact(NodeId node) const;
   // Returns true if a holder has recently answered `availability`.
   [[nodiscard]] bool has_holder(RecordAvailability availability) const;
   [[nodiscard]] bool is_awaited_holder(NodeId node) const;
   void handle_extension(Member sender, const FetchResponse& response, TimePoint now);
-  [[nodiscard]] bool needs_restart_epoch() const;
   [[nodiscard]] FetchRequest make_request(std::uint64_t window_bytes) const;
   void request_pieces(TimePoint now);
   void send_probes();
@@ -81,7 +76,6 @@ class LogFetcher {
   ReplicationContext& context_;
   PartitionId partition_;
   ReplicaLog& log_;
-  std::vector<WitnessSet> witness_sets_;
   std::vector<Member> witnesses_;  // Of all sets.
   std::vector<Member> sources_;    // `witnesses_` and the other members of the former live sets.
   std::map<Member, LogPosition> tails_;
@@ -90,7 +84,7 @@ class LogFetcher {
   TimePoint request_time_;
   std::optional<std::pair<TimePoint, Lsn>> first_progress_;  // With the LSN of the tail.
   std::optional<std::pair<TimePoint, Lsn>> backlog_sample_;  // With the remaining record count.
-  TimePoint last_progress_time_;
+  TimePoint last_transfer_time_;  // Of the last piece, or announcement of one.
   bool is_falling_behind_ = false;
   std::uint32_t round_count_ = 0;
   std::uint32_t stalled_round_count_ = 0;

@@ -4,6 +4,8 @@
 // messages. The follower opens the stream, and opens a new one after any gap. It abandons the
 // stream when it installs a view with another primary, which is what fences a deposed primary.
 
+#include <set>
+
 #include "cluster/replication/log_buffer.h"
 #include "protocol/actor.h"
 
@@ -52,6 +54,7 @@ struct LogBatch {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 2);
   StreamHeader header;
   Lsn commit_lsn = 0;
+  ViewNumber last_view;     // See ViewDependencies.
   ByteView relayed_frames;  // Encoded RelayedFrames, which the follower sends on.
   TrailingBytes records;
 };
@@ -83,8 +86,8 @@ struct StreamAck {
   std::uint64_t copy_bytes_per_second = 0;  // At which the follower accepts pieces.
   // From a witness or a learner: after a restart it needs the records after this LSN again.
   std::optional<Lsn> synced_lsn;
-  // From a witness that may need older records from the primary: the base of its log.
-  std::optional<Lsn> backfill_lsn;
+  // From a learner, or a witness that may need older records from the primary: the base of its log.
+  std::optional<Lsn> base_lsn;
 };
 
 // Absent or promoted replica to witness. Only a witness that has installed `term` answers.
@@ -96,8 +99,10 @@ struct FetchRequest {
   // The witness sends pieces until they reach this size. A request for 0 bytes is a probe.
   std::uint64_t window_bytes = 0;
   std::uint64_t request_id = 0;  // Increases within one worker.
-  // A cluster recovery has started, and the requester's log ends before the last restart epoch.
-  bool needs_restart_epoch = false;
+  // The last one that the committed records of `log` close. It shows whether the next record of an
+  // earlier generation has survived.
+  Epoch closed_epoch;
+  bool is_urgent = false;  // A cluster recovery waits for the records.
 };
 
 // Whether a process has the first record that the sender of a probe lacks.
@@ -121,6 +126,7 @@ struct FetchResponse {
   LogPiece piece;  // Contains the first record that the requester lacks, if the witness has it.
   // Set in the answer to a probe: the first witnesses still collect their older records.
   bool is_collecting = false;
+  std::set<ViewNumber> views;  // Those on which `piece` may depend. See ViewDependencies.
 };
 
 // New witness to another witness or the primary: asks for the records up to `base`.
@@ -128,6 +134,7 @@ struct BackfillRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 8);
   PartitionId partition;
   LogPosition base;
+  bool is_urgent = false;  // A cluster recovery waits for the records.
 };
 
 struct BackfillResponse {
@@ -143,23 +150,45 @@ struct BackfillResponse {
   std::uint64_t max_group_bytes = 0;
 };
 
+// Follows a piece that a PieceScheduler has paced. Answered with PieceReceipt.
+struct PieceMarker {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 40);
+  PartitionId unused_partition;
+  std::uint64_t ticket = 0;
+};
+
+struct PieceReceipt {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 41);
+  PartitionId unused_partition;
+  std::uint64_t ticket = 0;
+  std::uint64_t bytes_per_second = 0;  // The copy rate of the piece's receiver.
+};
+
 // Live replica to witness, in each epoch. Answered with WitnessProgress.
 struct ReplicaProgress {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 16);
   PartitionId partition;
   Term term;
-  // The replica cannot supply the records up to this LSN, now or after a restart, so the witness
-  // writes them to disk.
-  Lsn checkpoint_lsn = 0;
   Lsn common_durable_lsn = 0;         // The disks of all replicas have the records up to it.
   std::uint64_t max_group_bytes = 0;  // The size limit that the replica's data gives the log.
 };
 
+// Witness to live replica, also when `witnessed_epoch` changes.
 struct WitnessProgress {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 17);
   PartitionId partition;
   Term term;
   Lsn synced_lsn = 0;  // 0 while it may need older records from the primary.
+  // It has synced the log up to the close record of this epoch, or its disk is too slow to wait
+  // for.
+  Epoch witnessed_epoch;
+};
+
+// Worker to control, when it changes: the lowest WitnessProgress::witnessed_epoch of its
+// partitions.
+struct WitnessedEpochUpdate {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kDurability, 9);
+  Epoch epoch;
 };
 
 // Has no effect. Sending it reveals a connection that the receiver has closed.

@@ -46,7 +46,7 @@ StreamHeader OutboundStream::add_message(std::size_t byte_count, TimePoint now) 
   return header_;
 }
 
-bool OutboundStream::can_send_batch(bool is_required) const {
+bool OutboundStream::can_send_batch(bool is_required, bool has_sent_batch) const {
   const ReplicationSettings& settings = context_.settings;
   if (in_flight_.empty()) {
     return true;
@@ -64,15 +64,19 @@ bool OutboundStream::can_send_batch(bool is_required) const {
   if (get_bytes_in_flight() >= window_bytes) {
     return false;
   }
+  // Only a batch that reaches the tail carries the barrier and the relayed frames. If a rest always
+  // waited for a full piece, a stream with many batches in flight would release no reply.
   return in_flight_.size() < settings.max_batches_in_flight || is_copying() ||
-         count_unsent_bytes() >= settings.copy_piece_bytes;
+         (is_required && has_sent_batch) || count_unsent_bytes() >= settings.copy_piece_bytes;
 }
 
 TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePoint now) {
   bool has_reached_quota = false;
+  bool has_sent_batch = false;
   while ((sent_.lsn < log_.get_tail().lsn || (is_required && sent_.barrier < barrier)) &&
-         can_send_batch(is_required) && !has_reached_quota) {
+         can_send_batch(is_required, has_sent_batch) && !has_reached_quota) {
     send_batch(barrier, now);
+    has_sent_batch = true;
     has_reached_quota =
         !is_required && count_unsent_bytes() + context_.settings.copy_piece_bytes <= backlog_bytes_;
   }
@@ -92,10 +96,11 @@ void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
   }
   sent_.commit_lsn = sent_commit_lsn_ = log_.get_commit_lsn();
   const ByteView relayed_frames = sent_.lsn == tail_lsn ? relayed_frames_.get_view() : ByteView();
-  context_.send(
-      follower_.node,
-      LogBatch{
-          add_message(range.bytes.size(), now), sent_commit_lsn_, relayed_frames, {range.bytes}});
+  context_.send(follower_.node, LogBatch{add_message(range.bytes.size(), now),
+                                         sent_commit_lsn_,
+                                         context_.view_dependencies->get_last_view(),
+                                         relayed_frames,
+                                         {range.bytes}});
   if (!relayed_frames.empty()) {
     constexpr std::size_t kMaxIdleRelayBytes = 256 * kKiB;
     relayed_frames_.clear_and_shrink(kMaxIdleRelayBytes);
@@ -143,7 +148,8 @@ TimePoint OutboundStream::continue_copy(TimePoint now) {
                                 context_.settings.uncommitted_log_bytes);
   }
   // The log has priority, so a copy accumulates no backlog.
-  if (sent_.lsn < log_.get_tail().lsn || !can_send_batch(/*is_required=*/false)) {
+  if (sent_.lsn < log_.get_tail().lsn ||
+      !can_send_batch(/*is_required=*/false, /*has_sent_batch=*/false)) {
     return deadline;
   }
   if (unpaced_copy_bytes_ >= max_piece_bytes) {
@@ -189,7 +195,7 @@ std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoi
   is_admissible_ = ack.is_admissible;
   accepted_bytes_per_second_ = ack.copy_bytes_per_second;
   synced_lsn_ = ack.synced_lsn ? ack.synced_lsn : synced_lsn_;
-  backfill_lsn_ = ack.backfill_lsn;
+  base_lsn_ = ack.base_lsn;
   const std::uint64_t remaining_count = header_.sequence - ack.header.sequence;
   if (remaining_count >= in_flight_.size()) {
     return std::nullopt;

@@ -3,9 +3,9 @@
 #include <deque>
 #include <limits>
 
-#include "cluster/replication/primary_log.h"
 #include "cluster/replication/replica_log.h"
 #include "cluster/replication/replication_context.h"
+#include "engine/partition/primary_log.h"
 
 namespace tessdb {
 
@@ -37,7 +37,7 @@ class OutboundStream {
   [[nodiscard]] Lsn get_acked_lsn() const { return acked_.lsn; }
   // See StreamAck. The second is the highest LSN until the first acknowledgement.
   [[nodiscard]] std::optional<Lsn> get_synced_lsn() const { return synced_lsn_; }
-  [[nodiscard]] std::optional<Lsn> get_backfill_lsn() const { return backfill_lsn_; }
+  [[nodiscard]] std::optional<Lsn> get_base_lsn() const { return base_lsn_; }
   [[nodiscard]] Barrier get_acked_barrier() const { return acked_.barrier; }
   // Returns an LSN that the follower knows to be committed.
   [[nodiscard]] Lsn get_acked_commit_lsn() const { return acked_.commit_lsn; }
@@ -52,6 +52,12 @@ class OutboundStream {
   // Returns when the oldest unacknowledged message will be `timeout` old, or kNever without one.
   [[nodiscard]] TimePoint get_ack_deadline(Duration timeout) const {
     return in_flight_.empty() ? kNever : in_flight_.front().time + timeout;
+  }
+
+  // Returns the time since the first call.
+  Duration measure_disk_wait(TimePoint now) {
+    disk_wait_time_ = std::min(disk_wait_time_, now);
+    return now - disk_wait_time_;
   }
 
   // Encoded RelayedFrames for the next batch that reaches the tail of the log.
@@ -70,7 +76,7 @@ class OutboundStream {
   [[nodiscard]] std::uint64_t get_bytes_in_flight() const {
     return sent_.byte_count - acked_.byte_count;
   }
-  [[nodiscard]] bool can_send_batch(bool is_required) const;
+  [[nodiscard]] bool can_send_batch(bool is_required, bool has_sent_batch) const;
   [[nodiscard]] std::uint64_t count_unsent_bytes() const {
     return log_.get_buffer().count_bytes_after(sent_.lsn);
   }
@@ -105,7 +111,8 @@ class OutboundStream {
   Duration ack_delay_{};
   bool has_ack_ = false;
   bool is_admissible_ = false;
-  std::optional<Lsn> backfill_lsn_ = std::numeric_limits<Lsn>::max();
+  std::optional<Lsn> base_lsn_ = std::numeric_limits<Lsn>::max();
+  TimePoint disk_wait_time_ = kNever;
 };
 
 }  // namespace tessdb

@@ -9,7 +9,7 @@ namespace tessdb {
 void PartitionReplica::install_view(TimePoint now) {
   const bool is_new_term = std::exchange(term_, get_group().term) != get_group().term;
   if (is_new_term) {
-    witness_synced_lsns_.clear();
+    witness_progress_.clear();
   }
   if (std::exchange(generation_, context_.view.get_generation()) !=
       context_.view.get_generation()) {
@@ -17,16 +17,19 @@ void PartitionReplica::install_view(TimePoint now) {
     // it sees of a generation cannot have been a learner, so it is one of the initial replicas.
     clear_role(now);
     fetched_state_ = LogState::kCurrent;
+    is_role_deferred_ = false;
     replaced_log_.reset();
     common_durable_lsn_ = 0;
     has_excluded_disk_ = false;
     all_counted_since_.reset();
     const bool is_listed = contains_member(get_group().get_replicas(), context_.get_self());
-    recovery_term_ = is_listed ? term_ : Term{};
+    expected_end_ =
+        is_listed ? ReplicaLogEnd{} : context_.inherited_logs.find_replica_end(partition_);
+    recovery_term_ = is_listed || awaits_succession() ? term_ : Term{};
     is_restore_deferred_ = is_backup();
     start_restore(is_restore_deferred_ ? RestoreTarget::kDeferredRestartEpoch
-                  : is_listed          ? RestoreTarget::kRestartEpoch
-                                       : RestoreTarget::kEndOfLog);
+                  : expected_end_ && expected_end_->commit_lsn == 0 ? RestoreTarget::kRestartEpoch
+                                                                    : RestoreTarget::kEndOfLog);
   } else if (is_new_term && !is_restoring()) {
     assign_role(now);
   } else if (is_new_term && follower_ && is_backup() && follower_->can_continue()) {
@@ -43,13 +46,21 @@ void PartitionReplica::record_durable_epoch(Epoch durable) {
     has_stopped_peer_ = has_excluded_disk_ = false;
   }
   if (has_serving_witnesses() && log_.has_tail()) {
-    const ReplicaProgress progress{
-        partition_, term_, std::max(log_.get_checkpoint_lsn(), log_.get_buffer().get_base().lsn),
-        common_durable_lsn_, context_.estimate_data_bytes()};
+    const ReplicaProgress progress{partition_, term_, common_durable_lsn_,
+                                   context_.estimate_data_bytes()};
     for (const Member witness : get_group().witnesses) {
       context_.send_unless_backlogged(witness.node, progress, Urgency::kDeferred);
     }
   }
+}
+
+void PartitionReplica::record_witness_progress(Member witness, const WitnessProgress& progress) {
+  witness_progress_[witness] = progress;
+  Epoch epoch = progress.witnessed_epoch;
+  for (const Member other : get_group().witnesses) {
+    epoch = std::min(epoch, witness_progress_[other].witnessed_epoch);
+  }
+  witnessed_epoch_ = std::max(witnessed_epoch_, epoch);
 }
 
 void PartitionReplica::start_restore(RestoreTarget target) {
@@ -63,7 +74,10 @@ void PartitionReplica::update_counted_disks() {
     all_counted_since_.reset();
   } else if (!all_counted_since_) {
     all_counted_since_ = log_.get_state().get_epoch();
-    common_durable_lsn_ = std::max(common_durable_lsn_, log_.get_buffer().get_base().lsn);
+    // A view keeps the witnesses while a disk lacks the base. See Primary::has_disk_gap.
+    if (get_group().witnesses.empty()) {
+      common_durable_lsn_ = std::max(common_durable_lsn_, log_.get_buffer().get_base().lsn);
+    }
   }
 }
 
@@ -115,12 +129,16 @@ void PartitionReplica::follow_during_restore() {
 }
 
 void PartitionReplica::poll_restore(TimePoint now) {
+  if (context_.is_reading_witness_files && expected_end_ && expected_end_->tail.lsn > 0) {
+    return;  // They have the predecessor's last records.
+  }
   const std::optional<Status> status = log_.poll_restore();
   if (!status) {
     follow_during_restore();
     return;
   }
   is_restore_deferred_ = false;
+  merge_inherited_tail();
   if (status->is_ok()) {
     spdlog::info("partition {}: restored up to LSN {}", partition_, log_.get_tail().lsn);
   } else if (!is_incoming()) {
@@ -130,6 +148,72 @@ void PartitionReplica::poll_restore(TimePoint now) {
   assign_role(now);
 }
 
+void PartitionReplica::merge_inherited_tail() {
+  if (!expected_end_ || !log_.is_complete()) {
+    expected_end_.reset();
+    return;
+  }
+  // A record is mirrored before it is written, so such a mirror is an old copy.
+  if (context_.inherited_logs.has_mirrored_ends() && expected_end_->commit_lsn > 0 &&
+      log_.get_tail().lsn > expected_end_->commit_lsn) {
+    spdlog::warn(
+        "partition {}: the disk has the log up to LSN {}; expected at most LSN {}, as in shared "
+        "memory",
+        partition_, log_.get_tail().lsn, expected_end_->commit_lsn);
+    expected_end_.reset();
+    return;
+  }
+  for (const LogPiece& tail : context_.inherited_logs.list_tails(partition_)) {
+    log_.restore_non_durable_records(tail);
+    // After a crash, the disk also lacks committed records.
+    if (log_.get_tail() < expected_end_->tail) {
+      log_.merge_piece(tail, expected_end_->commit_lsn);
+    }
+  }
+  if (log_.get_tail() < expected_end_->tail) {
+    spdlog::warn("partition {}: the disk has the log up to LSN {}; expected LSN {}, as at the exit",
+                 partition_, log_.get_tail().lsn, expected_end_->tail.lsn);
+    expected_end_.reset();
+  }
+}
+
+std::optional<ReplicaLogEnd> PartitionReplica::close_log(TimePoint now) {
+  clear_role(now);
+  if (!log_.has_tail()) {
+    return find_restore_end();
+  }
+  log_.flush_committed_records();
+  const ReplicaLogEnd end{log_.get_commit_lsn(), log_.get_tail()};
+  // If a peer has crashed, its disk needs the committed records that are not durable.
+  const LogBuffer& buffer = log_.get_buffer();
+  Lsn base_lsn = std::clamp(log_.get_durable_lsn(), buffer.get_base().lsn, end.commit_lsn);
+  if (buffer.count_bytes_after(base_lsn) > kMaxNodePayloadSize / 2) {
+    base_lsn = end.commit_lsn;
+  }
+  if (end.tail.lsn > base_lsn) {
+    const LogPiece tail =
+        buffer.copy_records(base_lsn, end.tail.lsn, std::numeric_limits<std::size_t>::max());
+    WriteWitnessPiece request = make_replica_tail_request(
+        context_.view, partition_, context_.actor.incarnation, tail, end.tail);
+    request.id = ++context_.last_witness_piece;
+    context_.send_to_witness_store(request);
+    is_writing_tail_ = true;
+  }
+  return end;
+}
+
+// As at an exit, a peer's disk may need the committed records that are not durable.
+void PartitionReplica::update_mirror(ReplicaMirror& mirror) const {
+  if (!log_.has_tail()) [[unlikely]] {
+    mirror.record_end(partition_, find_restore_end());
+    return;
+  }
+  const LogBuffer& buffer = log_.get_buffer();
+  const Lsn base_lsn = std::clamp(std::min(log_.get_durable_lsn(), log_.get_synced_lsn()),
+                                  buffer.get_base().lsn, log_.get_commit_lsn());
+  mirror.record_log(partition_, buffer, base_lsn, log_.get_commit_lsn());
+}
+
 void PartitionReplica::assign_role(TimePoint now) {
   const GroupView& group = get_group();
   const bool starts_discarding =
@@ -137,6 +221,7 @@ void PartitionReplica::assign_role(TimePoint now) {
       is_discarding_epochs_;
   stop_fetcher();
   update_counted_disks();
+  is_role_deferred_ = awaits_succession();
   if (log_.get_tail().term > group.term || (is_live() && !log_.is_complete())) {
     // The stream is ahead of this view, or add_to_report asks for a view without this node.
     return;
@@ -154,7 +239,9 @@ void PartitionReplica::assign_role(TimePoint now) {
     catch_up_lsn_ = log_.get_buffer().get_base().lsn;
   }
   const Member primary = context_.get_primary(partition_);
-  if (primary != context_.get_self()) {
+  if (is_role_deferred_) {
+    clear_role(now);
+  } else if (primary != context_.get_self()) {
     if (follower_ && follower_->can_continue()) {
       follower_->start_term();
     } else {
@@ -184,6 +271,10 @@ void PartitionReplica::assign_role(TimePoint now) {
 
 void PartitionReplica::start_primary(TimePoint now) {
   clear_role(now);
+  if (const HistoryFork* fork = find_open_fork(context_.view);
+      fork != nullptr && log_.get_tail().term < fork->term) {
+    fork_bounds_ = {fork->term, log_.find_fork_bounds(*fork)};
+  }
   primary_since_ = term_;
   fetched_state_ = LogState::kCurrent;
   context_.count_event("replication_takeovers_total", "Times that a replica became primary");
@@ -209,12 +300,15 @@ void PartitionReplica::clear_role(TimePoint now) {
 void PartitionReplica::handle_message(Member sender, const Message& message, TimePoint now) {
   dispatch_message<WitnessProgress>(message, [&](const WitnessProgress& progress) {
     if (progress.term == term_) {
-      witness_synced_lsns_[sender] = progress.synced_lsn;
+      record_witness_progress(sender, progress);
     }
+  });
+  dispatch_message<WitnessPieceWritten>(message, [&](const WitnessPieceWritten& written) {
+    has_failed_tail_write_ |= std::exchange(is_writing_tail_, false) && !written.is_ok;
   });
   if (log_.is_complete() && is_live()) {
     dispatch_message<BackfillRequest>(
-        message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
+        message, [&](const BackfillRequest& request) { handle_backfill_request(sender, request); });
   }
   if (primary_) {
     dispatch_message<StreamAck>(
@@ -253,8 +347,25 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
   }
 }
 
-void PartitionReplica::answer_backfill_request(Member sender,
-                                               const BackfillRequest& request) const {
+// While the former witnesses hold the log, the backfill is not urgent.
+void PartitionReplica::handle_backfill_request(Member sender, const BackfillRequest& request) {
+  if (request.is_urgent || context_.is_fenced || get_group().former_witnesses.empty() ||
+      (primary_ && primary_->awaits_backfill())) {
+    answer_backfill_request(sender, request, has_stopped_peer_);
+    return;
+  }
+  PieceScheduler& scheduler = context_.piece_scheduler;
+  scheduler.add_sender(partition_, context_.get_endpoint(sender.node, partition_),
+                       [this, &scheduler, sender, request](PieceScheduler::Ticket ticket) {
+                         scheduler.record_piece(
+                             ticket, log_.is_complete() && is_live()
+                                         ? answer_backfill_request(sender, request, false)
+                                         : 0);
+                       });
+}
+
+std::size_t PartitionReplica::answer_backfill_request(Member sender, const BackfillRequest& request,
+                                                      bool is_urgent) const {
   const LogBuffer& buffer = log_.get_buffer();
   BackfillResponse response{partition_, request.base};
   Lsn base_lsn = request.base.lsn;
@@ -264,7 +375,7 @@ void PartitionReplica::answer_backfill_request(Member sender,
         buffer.count_bytes_after(min_lsn) - buffer.count_bytes_after(base_lsn);
     // Commits queue behind the pieces. These are urgent only if a replica has lost its memory.
     const std::size_t piece_bytes =
-        has_stopped_peer_ || (primary_ && primary_->awaits_backfill())
+        is_urgent || (primary_ && primary_->awaits_backfill())
             ? context_.settings.copy_piece_bytes
             : context_.get_partition_share(context_.settings.copy_piece_bytes);
     response.piece =
@@ -275,6 +386,7 @@ void PartitionReplica::answer_backfill_request(Member sender,
   response.common_durable_lsn = common_durable_lsn_;
   response.max_group_bytes = context_.estimate_data_bytes();
   context_.send(sender.node, response);
+  return response.piece.records.size();
 }
 
 void PartitionReplica::answer_fetch_request(Member sender, const FetchRequest& request) {
@@ -298,6 +410,7 @@ void PartitionReplica::answer_fetch_request(Member sender, const FetchRequest& r
     if (request.window_bytes > 0) {
       response.piece =
           buffer.copy_piece(lsn, ReadDirection::kForward, context_.settings.copy_piece_bytes);
+      response.views = context_.view_dependencies->get_views();
     } else if (lsn > buffer.get_base().lsn && lsn <= response.tail.lsn) {
       response.availability = RecordAvailability::kPresent;
     }
@@ -354,6 +467,9 @@ bool PartitionReplica::is_at_seal() const {
 }
 
 LogState PartitionReplica::get_log_state() const {
+  if (is_role_deferred_) {
+    return LogState::kRestoring;
+  }
   if (is_copying() && replaced_log_ && replaced_log_->has_working_witness &&
       !get_group().witnesses.empty()) {
     return LogState::kFarBehind;
@@ -421,6 +537,7 @@ TimePoint PartitionReplica::cancel_copy_without_source(TimePoint now) {
                partition_);
   clear_role(now);
   replaced_log_.reset();
+  expected_end_.reset();
   start_restore(RestoreTarget::kEndOfLog);
   return now;
 }
@@ -429,6 +546,8 @@ TimePoint PartitionReplica::poll(TimePoint now) {
   const TimePoint copy_deadline = is_copying() ? cancel_copy_without_source(now) : kNever;
   if (is_restoring()) {
     poll_restore(now);
+  } else if (is_role_deferred_ && !awaits_succession()) {
+    assign_role(now);
   }
   if (!is_steady_ || log_.get_buffer().get_chunk_count() != trimmed_chunk_count_) {
     trim_log();
@@ -458,6 +577,9 @@ TimePoint PartitionReplica::poll_role(TimePoint now) {
   }
   if (has_stream()) {
     return follower_->poll(now);
+  }
+  if (is_role_deferred_) {
+    return kNever;
   }
   update_fetcher(now);
   // Each fetched record restarts the stream, so on a slow link no start would arrive in time.
@@ -494,11 +616,13 @@ Lsn PartitionReplica::get_last_synced_lsn() const {
 Lsn PartitionReplica::get_witnessed_lsn() const {
   Lsn lsn = std::numeric_limits<Lsn>::max();
   if (!has_serving_witnesses()) {
-    return catch_up_lsn_ == log_.get_buffer().get_base().lsn && has_absent_peer() ? 0 : lsn;
+    const bool keeps_log =
+        get_group().is_offline() || catch_up_lsn_ == log_.get_buffer().get_base().lsn;
+    return keeps_log && has_absent_peer() ? 0 : lsn;
   }
   for (const Member witness : get_group().witnesses) {
-    const auto entry = witness_synced_lsns_.find(witness);
-    lsn = std::min(lsn, entry == witness_synced_lsns_.end() ? 0 : entry->second);
+    const auto entry = witness_progress_.find(witness);
+    lsn = std::min(lsn, entry == witness_progress_.end() ? 0 : entry->second.synced_lsn);
   }
   return lsn;
 }
@@ -540,10 +664,16 @@ void PartitionReplica::add_to_report(WorkerReport& report) const {
   report.has_lost_data |=
       is_listed && !get_group().is_promoting && !log_.is_complete() && !is_restoring();
   report.needs_witnesses |= needs_witnesses() || log_.has_disk_gap();
+  report.has_inherited_logs &= expected_end_ && log_.is_complete();
+  report.lacks_inherited_log |= lacks_inherited_log();
   report.is_fetching |= fetcher_ && fetcher_->expects_records();
   report.log_state = std::max(report.log_state, get_log_state());
   if (primary_) {
     primary_->add_to_report(report);
+    if (const HistoryFork* fork = find_open_fork(context_.view)) {
+      report.fork_bounds.merge(fork_bounds_.first == fork->term ? fork_bounds_.second
+                                                                : kUnknownForkBounds);
+    }
   } else if (follower_ && !is_listed) {
     follower_->add_to_report(report);
   }

@@ -6,6 +6,7 @@
 #include "cluster/replication/follower.h"
 #include "cluster/replication/log_fetcher.h"
 #include "cluster/replication/primary.h"
+#include "cluster/replication/replica_mirror.h"
 #include "cluster/replication/seal_fetcher.h"
 
 namespace tessdb {
@@ -23,9 +24,9 @@ class PartitionReplica {
   void install_view(TimePoint now);
   void handle_message(Member sender, const Message& message, TimePoint now);
   void handle_link_failure(NodeId node, LinkFailure failure, TimePoint now);
-  void handle_split_round(TimePoint now) {
+  void handle_guard_progress(TimePoint now) {
     if (primary_) {
-      primary_->handle_split_round(now);
+      primary_->handle_guard_progress(now);
     }
   }
   void record_durable_epoch(Epoch durable);
@@ -37,6 +38,18 @@ class PartitionReplica {
   void end_steady_state() { set_steady(false); }
   // Stops being a primary, follower or fetcher.
   void clear_role(TimePoint now);
+  // Ends its role for good, and starts to write the whole log. Returns where that ends, unless the
+  // replica has no rows. Afterwards it must get only messages of the witness lane, and no poll.
+  std::optional<ReplicaLogEnd> close_log(TimePoint now);
+  // Gives `mirror` what close_log would write.
+  void update_mirror(ReplicaMirror& mirror) const;
+  // Both are for the time after close_log.
+  [[nodiscard]] bool has_pending_write() const { return is_writing_tail_ || log_.is_flushing(); }
+  [[nodiscard]] bool has_failed_tail_write() const { return has_failed_tail_write_; }
+  // Returns true unless the log has, or is being restored to, the end in the ExitRecord.
+  [[nodiscard]] bool lacks_inherited_log() const {
+    return !expected_end_ || !(is_restoring() || log_.is_complete());
+  }
 
   [[nodiscard]] PartitionId get_partition() const { return partition_; }
   // Returns true while the partition is being moved to the node's group.
@@ -57,6 +70,8 @@ class PartitionReplica {
     return log_.get_buffer().count_large_bytes_after(get_last_trimmable_lsn());
   }
   void add_to_report(WorkerReport& report) const;
+  // Returns the last epoch that all witnesses of some term have reported.
+  [[nodiscard]] Epoch get_witnessed_epoch() const { return witnessed_epoch_; }
   [[nodiscard]] bool is_restoring() const {
     return log_.get_content() == ReplicaLog::Content::kRestoring;
   }
@@ -100,13 +115,26 @@ class PartitionReplica {
   [[nodiscard]] Lsn get_last_synced_lsn() const;
   // Returns the last LSN that the witnesses cannot need from this replica again.
   [[nodiscard]] Lsn get_witnessed_lsn() const;
+  void record_witness_progress(Member witness, const WitnessProgress& progress);
   void update_checkpoint_limit();
   void update_counted_disks();
   void start_restore(RestoreTarget target);
   void poll_restore(TimePoint now);
+  void merge_inherited_tail();
+  // For a log without a tail: returns where it will end, if it is being restored.
+  [[nodiscard]] std::optional<ReplicaLogEnd> find_restore_end() const {
+    return is_restoring() ? expected_end_ : std::nullopt;
+  }
+  // Returns true while the replica has no role, because a view will give it its predecessor's.
+  [[nodiscard]] bool awaits_succession() const {
+    return expected_end_ && !context_.is_fenced && context_.inherited_logs.is_predecessor_listed();
+  }
   void follow_during_restore();
   void assign_role(TimePoint now);
-  void answer_backfill_request(Member sender, const BackfillRequest& request) const;
+  void handle_backfill_request(Member sender, const BackfillRequest& request);
+  // Returns the size of the piece that it has sent.
+  std::size_t answer_backfill_request(Member sender, const BackfillRequest& request,
+                                      bool is_urgent) const;
   // Gives the log of a former live node to another replica during a promotion.
   void answer_fetch_request(Member sender, const FetchRequest& request);
   void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
@@ -127,8 +155,16 @@ class PartitionReplica {
   ReplicaLog log_;
   std::uint32_t generation_ = 0;
   bool is_discarding_epochs_ = false;  // In the view of the last assign_role.
+  // What the log showed when this replica became the first primary after the fork of that term.
+  std::pair<Term, ForkBounds> fork_bounds_;
   bool is_restore_deferred_ = false;
   bool is_steady_ = false;
+  // The end that the first restore of this generation must reach, or has reached: that of the
+  // predecessor, or the restart epoch.
+  std::optional<ReplicaLogEnd> expected_end_;
+  bool is_role_deferred_ = false;  // By awaits_succession.
+  bool is_writing_tail_ = false;
+  bool has_failed_tail_write_ = false;
   std::size_t trimmed_chunk_count_ = 0;  // Of the log, after the last trim_log.
   Term term_;
   Term recovery_term_;  // The first that it saw of this generation, if that listed this process.
@@ -139,9 +175,10 @@ class PartitionReplica {
   std::optional<Epoch> all_counted_since_;
   // The durable LSN when they last did. The disks need no backfill up to it.
   Lsn common_durable_lsn_ = 0;
-  bool has_stopped_peer_ = false;              // A replica has refused a connection since then.
-  bool has_excluded_disk_ = false;             // A view has excluded a disk since then.
-  std::map<Member, Lsn> witness_synced_lsns_;  // From the WitnessProgress of this term.
+  bool has_stopped_peer_ = false;   // A replica has refused a connection since then.
+  bool has_excluded_disk_ = false;  // A view has excluded a disk since then.
+  std::map<Member, WitnessProgress> witness_progress_;  // Of this term.
+  Epoch witnessed_epoch_;
 
   std::optional<Primary> primary_;
   std::optional<Follower> follower_;

@@ -55,11 +55,10 @@ LogPosition Primary::append_record(RecordType type, ByteView payload) {
   constexpr std::size_t kMaxSmallRecordSize = 64 * kKiB;
   const LogPosition position = log_.append_and_apply(type, group_.term, payload);
   context_.request_poll(partition_);
-  if (context_.split_guard.is_required()) {
-    const SplitRound round = context_.split_guard.request_round();
-    if (commit_limits_.empty() || commit_limits_.back().round != round) {
-      commit_limits_.push_back({round, position.lsn - 1, issued_barrier_});
-    }
+  if (const GuardNumber request = context_.write_guard.request_connection();
+      request > context_.write_guard.get_progress().connected &&
+      (commit_limits_.empty() || commit_limits_.back().request != request)) {
+    commit_limits_.push_back({request, position.lsn - 1, issued_barrier_});
   }
   if (payload.size() > kMaxSmallRecordSize) [[unlikely]] {
     large_record_sizes_.erase(large_record_sizes_.begin(),
@@ -227,7 +226,7 @@ void Primary::handle_stream_ack(Member sender, const StreamAck& ack, TimePoint n
   advance_commit(now);
 }
 
-void Primary::handle_split_round(TimePoint now) {
+void Primary::handle_guard_progress(TimePoint now) {
   if (!commit_limits_.empty() || log_.get_commit_lsn() < term_start_lsn_) {
     advance_commit(now);
     context_.request_poll(partition_);
@@ -259,7 +258,14 @@ bool Primary::is_switch_planned() const {
   return !successors.empty() && std::ranges::all_of(successors, is_live);
 }
 
-void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
+// The disks of the live replicas have the durable LSN, and their logs in memory start no later.
+bool Primary::has_disk_gap(const OutboundStream& learner) const {
+  const Lsn durable_lsn = log_.get_durable_lsn();
+  return !group_.witnesses.empty() && is_rejoining(learner.get_follower()) &&
+         (learner.get_base_lsn() > durable_lsn || learner.get_synced_lsn() < durable_lsn);
+}
+
+void Primary::require_if_current(OutboundStream& stream, TimePoint now) {
   const Member learner = stream.get_follower();
   // If the arbitrator has failed, the term starts only after the admission has released it.
   const bool has_term_started =
@@ -272,6 +278,13 @@ void Primary::require_if_current(const OutboundStream& stream, TimePoint now) {
       !stream.is_nearly_current(estimate_queue_delay(now), now) || needs_witness_log ||
       (context_.get_copy_kind(partition_, learner.node) == CopyKind::kMove &&
        !can_finish_move(now))) {
+    return;
+  }
+  // Working disks close the gap within this time. Otherwise the admission keeps the witnesses.
+  constexpr int kMaxDiskWaitEpochCount = 10;
+  if (has_disk_gap(stream) &&
+      stream.measure_disk_wait(now) <
+          kMaxDiskWaitEpochCount * context_.actor.config.durability.epoch_interval) {
     return;
   }
   // The timeout allows for a slow network. It is bounded, because the delay may include a pause.
@@ -323,13 +336,29 @@ void Primary::throttle_commits(Lsn commit_lsn, TimePoint now) {
   }
 }
 
+bool Primary::is_behind_ack_set(const OutboundStream& learner) const {
+  bool has_member = false;
+  for (const auto& stream : streams_) {
+    if (is_in_ack_set(stream->get_follower())) {
+      has_member = true;
+      if (stream->get_acked_lsn() > std::max(learner.get_acked_lsn(), log_.get_commit_lsn()) ||
+          stream->get_acked_barrier() > std::max(learner.get_acked_barrier(), confirmed_barrier_)) {
+        return true;
+      }
+    }
+  }
+  return !has_member;
+}
+
 TimePoint Primary::check_required_learners(TimePoint now) {
   TimePoint deadline = kNever;
   for (RequiredLearner& learner : required_learners_) {
     const OutboundStream& stream = *find_stream(learner.member);
     learner.is_ready |= stream.get_acked_lsn() >= learner.ready_lsn;
-    deadline =
-        std::min(deadline, stream.get_ack_deadline(learner.timeout + estimate_queue_delay(now)));
+    if (is_behind_ack_set(stream)) {
+      deadline =
+          std::min(deadline, stream.get_ack_deadline(learner.timeout + estimate_queue_delay(now)));
+    }
   }
   if (now >= deadline && !std::exchange(needs_new_term_, true)) {
     context_.count_event("replication_learner_stalls_total",
@@ -405,14 +434,15 @@ bool Primary::advance_commit(TimePoint now) {
     }
     commit_resume_time_.reset();
   }
-  if (context_.split_guard.awaits_other_ack_sets() || awaits_backfill()) [[unlikely]] {
+  if (context_.write_guard.awaits_other_ack_sets() || awaits_backfill()) [[unlikely]] {
     return false;
   }
   Lsn commit_lsn = log_.get_tail().lsn;
   Barrier barrier = issued_barrier_;
-  std::erase_if(commit_limits_, [&](const CommitLimit& limit) {
-    return context_.split_guard.is_complete(limit.round);
-  });
+  while (!commit_limits_.empty() &&
+         commit_limits_.front().request <= context_.write_guard.get_progress().connected) {
+    commit_limits_.pop_front();
+  }
   if (!commit_limits_.empty()) {
     commit_lsn = commit_limits_.front().lsn;
     barrier = commit_limits_.front().barrier;
@@ -469,7 +499,7 @@ bool Primary::has_lost_witness_set() const {
 bool Primary::has_backfilling_witness(Lsn min_lsn) const {
   return std::ranges::any_of(group_.witnesses, [&](Member witness) {
     const OutboundStream* stream = find_stream(witness);
-    return stream == nullptr || stream->get_backfill_lsn() >= min_lsn;
+    return stream == nullptr || stream->get_base_lsn() >= min_lsn;
   });
 }
 
@@ -492,6 +522,7 @@ void Primary::add_to_report(WorkerReport& report) const {
   for (const RequiredLearner& learner : required_learners_) {
     if (learner.is_ready && !needs_new_term_) {
       report.ready_learners.push_back({partition_, learner.member});
+      report.needs_witnesses |= has_disk_gap(*find_stream(learner.member));
     }
   }
   if (is_switch_ready_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -23,7 +24,7 @@ class Primary final : public PrimaryLog {
 
   void handle_stream_request(Member sender, const StreamRequest& request, TimePoint now);
   void handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now);
-  void handle_split_round(TimePoint now);
+  void handle_guard_progress(TimePoint now);
   void handle_link_failure(NodeId node, TimePoint now);
   // `is_steady` may be true only if is_steady() is.
   TimePoint poll(bool is_steady, TimePoint now);
@@ -50,9 +51,6 @@ class Primary final : public PrimaryLog {
   LogPosition append_record(RecordType type, ByteView payload) override;
   Barrier request_barrier() override;
   [[nodiscard]] Barrier get_confirmed_barrier() const override { return confirmed_barrier_; }
-  [[nodiscard]] bool has_excluded_split_since(TimePoint time) const override {
-    return context_.split_guard.has_completed_round_since(time);
-  }
   RelayId relay_frame(Endpoint receiver, ByteView frame) override;
   [[nodiscard]] RelayId get_relay() const override { return relay_; }
   [[nodiscard]] std::optional<LogPosition> find_confirmable_commit() const override;
@@ -69,9 +67,10 @@ class Primary final : public PrimaryLog {
     bool is_ready = false;
   };
 
-  // The records after `lsn` and the batches after `barrier` wait for `round`.
+  // The records after `lsn` and the batches after `barrier` wait until the WriteGuard is
+  // connected for `request`.
   struct CommitLimit {
-    SplitRound round = 0;
+    GuardNumber request = 0;
     Lsn lsn = 0;
     Barrier barrier = 0;
   };
@@ -110,7 +109,10 @@ class Primary final : public PrimaryLog {
   // Returns true if the next view may give the partition another primary without a fault: for a
   // move, the preferred primary's return, a drain or a retirement.
   [[nodiscard]] bool is_switch_planned() const;
-  void require_if_current(const OutboundStream& stream, TimePoint now);
+  // Returns true if a replica's disk lacks records that `learner` or a backup no longer has in
+  // memory. After a failure of this node, only the current witnesses could then extend that disk.
+  [[nodiscard]] bool has_disk_gap(const OutboundStream& learner) const;
+  void require_if_current(OutboundStream& stream, TimePoint now);
   [[nodiscard]] bool is_in_ack_set(Member follower) const {
     return contains_member(group_.live, follower) || is_witness(follower);
   }
@@ -120,6 +122,8 @@ class Primary final : public PrimaryLog {
   void throttle_commits(Lsn commit_lsn, TimePoint now);
   // Returns how long a batch may wait on the link, judging by the ack set.
   [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
+  // Until this holds, the learner delays no commit, and the ack set's delay may be outdated.
+  [[nodiscard]] bool is_behind_ack_set(const OutboundStream& learner) const;
   TimePoint check_required_learners(TimePoint now);
   // Call it before the required followers or their streams change.
   void end_relay();
@@ -151,7 +155,7 @@ class Primary final : public PrimaryLog {
   Barrier issued_barrier_ = 0;
   Barrier confirmed_barrier_ = 0;
   bool is_barrier_requested_ = false;
-  std::vector<CommitLimit> commit_limits_;       // Oldest first.
+  std::deque<CommitLimit> commit_limits_;        // Oldest first.
   std::optional<TimePoint> commit_resume_time_;  // See CatchUpThrottle.
   RelayId relay_ = kNoRelay + 1;
 

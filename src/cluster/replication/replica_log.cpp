@@ -42,10 +42,10 @@ std::optional<Status> ReplicaLog::poll_restore() {
     content_ = Content::kComplete;
     is_ahead_of_restore_ = false;
     apply_records(commit_lsn_, false);
-    prepend_restored_records();
+    prepend_records(store_->take_restored_records());
   } else if (result->is_ok()) {
     reset(**result, Content::kComplete);
-    prepend_restored_records();
+    prepend_records(store_->take_restored_records());
     store_->set_applied_position(**result);
   } else {
     reset({}, Content::kEmpty);
@@ -53,8 +53,18 @@ std::optional<Status> ReplicaLog::poll_restore() {
   return result->get_status();
 }
 
-void ReplicaLog::prepend_restored_records() {
-  std::optional<LogBuffer> records = store_->take_restored_records();
+void ReplicaLog::restore_non_durable_records(const LogPiece& piece) {
+  LogBuffer records;
+  records.reset(piece.base);
+  records.append_encoded(piece.records);
+  if (records.contains(buffer_.get_base())) {
+    records.truncate_after(buffer_.get_base().lsn);
+    prepend_records(std::move(records));
+  }
+  durable_lsn_ = std::clamp(piece.base.lsn, buffer_.get_base().lsn, durable_lsn_);
+}
+
+void ReplicaLog::prepend_records(std::optional<LogBuffer> records) {
   if (!records || records->get_tail() != buffer_.get_base()) {
     return;
   }
@@ -141,6 +151,17 @@ void ReplicaLog::record_durable_epoch(Epoch durable) {
     durable_lsn_ = epoch_lsns_.front().second;
     epoch_lsns_.pop_front();
   }
+}
+
+// Every history that continues the generation has the committed records. It may lack the others
+// even if their primary was declared, because that primary may have crashed.
+ForkBounds ReplicaLog::find_fork_bounds(const HistoryFork& fork) const {
+  const LogPiece uncommitted =
+      commit_lsn_ < get_tail().lsn
+          ? buffer_.copy_records(commit_lsn_, get_tail().lsn, kUnlimitedBytes)
+          : LogPiece{};
+  return {state_->get_closed_epoch(), state_->has_unfinished_transaction(uncommitted.records),
+          get_tail().term > fork.last_common_view};
 }
 
 void ReplicaLog::apply_uncommitted_records() { apply_records(get_tail().lsn, true); }

@@ -6,6 +6,7 @@
 #include "cluster/replication/log_buffer.h"
 #include "cluster/replication/replica_store.h"
 #include "engine/partition/replicated_state.h"
+#include "protocol/history_fork.h"
 
 namespace tessdb {
 
@@ -33,12 +34,19 @@ class ReplicaLog {
   // Returns an LSN that precedes the record that closes the durable epoch, or the first LSN after
   // the last restore or copy. The disk of every replica that was live at that epoch has this LSN.
   [[nodiscard]] Lsn get_durable_lsn() const { return durable_lsn_; }
+  // Precondition: the log is complete, has no record from `fork.term` on, and no uncommitted record
+  // is applied.
+  [[nodiscard]] ForkBounds find_fork_bounds(const HistoryFork& fork) const;
   [[nodiscard]] ReplicatedState& get_state() const { return *state_; }
 
   // See ReplicaStore::set_kept_record_bytes.
   void start_restore(const View& view, RestoreTarget target, std::size_t kept_record_bytes);
   // Returns the result of the restore when it ends. After an error the content is kEmpty.
   std::optional<Status> poll_restore();
+
+  // Call it after a restore. Keeps the restored records after the base of `piece` in memory until
+  // they are durable, and takes from `piece` those that the restore has not kept.
+  void restore_non_durable_records(const LogPiece& piece);
 
   void resume_restore() { store_->resume_restore(); }
   // Returns true if a stream can extend the log although the restore has not ended. Its committed
@@ -61,6 +69,8 @@ class ReplicaLog {
   [[nodiscard]] Lsn get_checkpoint_lsn() const { return store_->get_checkpoint_lsn(); }
   void set_checkpoint_limit(Lsn lsn) { store_->set_checkpoint_limit(lsn); }
   [[nodiscard]] Lsn get_synced_lsn() const { return store_->get_synced_lsn(); }
+  void flush_committed_records() { store_->flush_log(); }
+  [[nodiscard]] bool is_flushing() const { return store_->is_flushing_log(); }
   [[nodiscard]] bool has_disk_gap() const { return store_->has_log_gap(); }
   [[nodiscard]] bool is_backlogged() const { return store_->is_backlogged(); }
 
@@ -95,7 +105,7 @@ class ReplicaLog {
   };
 
   void reset(LogPosition base, Content content);
-  void prepend_restored_records();
+  void prepend_records(std::optional<LogBuffer> records);
   void apply_records(Lsn last_lsn, bool is_revocable);
   void replay_earlier_generations(Lsn last_lsn);
   void commit_records(Lsn last_lsn);

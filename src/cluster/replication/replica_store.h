@@ -63,6 +63,10 @@ class ReplicaStore {
   virtual void finish_copy() = 0;
   // Returns the last appended record that the disk has synced.
   [[nodiscard]] virtual Lsn get_synced_lsn() const = 0;
+  // Writes the appended records without waiting for others. Call it before the process exits.
+  virtual void flush_log() {}
+  // Returns true from then until a restore would reach the last of them, even after a power loss.
+  [[nodiscard]] virtual bool is_flushing_log() const { return false; }
   // Returns true from the first skipped record until a checkpoint has replaced all of them.
   [[nodiscard]] virtual bool has_log_gap() const { return false; }
   // Returns true while the disk's backlog requires a learner to receive no more data.

@@ -2,12 +2,16 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 
+#include "cluster/guard/write_guard.h"
 #include "cluster/replication/catch_up_throttle.h"
 #include "cluster/replication/copy_pacer.h"
+#include "cluster/replication/inherited_logs.h"
 #include "cluster/replication/messages.h"
-#include "cluster/replication/split_guard.h"
+#include "cluster/replication/piece_scheduler.h"
 #include "common/file_system.h"
+#include "engine/partition/view_dependencies.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
 
@@ -27,6 +31,8 @@ struct ReplicationContext {
   AckDelayObserver record_ack_delay;
   FileSystem* shared_memory = nullptr;  // Only on the arbitrator.
   View view;
+  // Shared with the worker's transaction service.
+  const std::shared_ptr<ViewDependencies> view_dependencies = std::make_shared<ViewDependencies>();
   LearnerHold learner_hold;
   bool is_admissible = false;  // See StreamAck.
   StreamId last_stream = 0;
@@ -44,8 +50,10 @@ struct ReplicationContext {
   std::size_t node_partition_count = 1;
   std::vector<TimePoint> poll_times;  // When each replica must be polled, indexed by PartitionId.
   CopyPacer copy_pacer{settings, actor.get_worker_count()};
+  PieceScheduler piece_scheduler{actor, copy_pacer};
   CatchUpThrottle catch_up_throttle;
-  SplitGuard split_guard{actor};
+  WriteGuard write_guard{actor};
+  InheritedLogs inherited_logs{actor, view};
   Metric& witness_overflow_counter = actor.metrics.get_counter(
       "witness_log_overflows_total", "Times that a witness dropped the oldest records of a log");
 

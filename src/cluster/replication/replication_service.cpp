@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/replication/liveness_guard.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -38,6 +37,7 @@ void ReplicationService::remove_partition(PartitionId partition, TimePoint now) 
   std::erase(partitions_, partition);
   PartitionReplica* replica = std::exchange(replica_by_partition_[partition.value], nullptr);
   replica->clear_role(now);
+  context_.piece_scheduler.remove_senders(partition);
   std::erase_if(replicas_, [&](const auto& other) { return other.get() == replica; });
 }
 
@@ -51,7 +51,8 @@ void ReplicationService::end_steady_state() {
 
 void ReplicationService::handle_message(const Message& message, TimePoint now) {
   if (message.type != LogBatch::kType && message.type != StreamAck::kType &&
-      message.type != StreamProbe::kType && message.type != CopyPiece::kType) [[unlikely]] {
+      message.type != StreamProbe::kType && message.type != CopyPiece::kType &&
+      message.type != PieceMarker::kType && message.type != PieceReceipt::kType) [[unlikely]] {
     end_steady_state();
   }
   if (get_family(message.type) == MessageFamily::kReplication) {
@@ -62,8 +63,13 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
     handle_store_message(message, now);
     return;
   }
-  dispatch_message<CloseWitnessLogs>(
-      message, [&](const CloseWitnessLogs& request) { close_request_ = request; });
+  if (message.type == CloseLogs::kType) {
+    close_logs(close_request_.emplace(Decoder(message.payload).read<CloseLogs>()), now);
+  }
+  dispatch_message<InheritLogs>(message, [&](InheritLogs& inherit) {
+    context_.view_dependencies->record_views(inherit.record.ends.views);
+    context_.inherited_logs.set_record(std::move(inherit.record));
+  });
   dispatch_message<InstallView>(
       message, [&](InstallView& install) { install_view(std::move(install.view), now); });
   dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) { record_epochs(update); });
@@ -71,21 +77,18 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
       message, [&](LearnerHold& hold) { context_.learner_hold = std::move(hold); });
 }
 
-void ReplicationService::handle_split_reply(Endpoint sender, const SplitProbeReply& reply,
-                                            TimePoint now) {
-  if (context_.split_guard.handle_reply(sender, reply)) {
+bool ReplicationService::handle_guard_message(const Message& message, TimePoint now) {
+  WriteGuard& guard = context_.write_guard;
+  const auto get_commit_conditions = [&] {
+    return std::pair(guard.get_progress().connected, guard.awaits_other_ack_sets());
+  };
+  const auto previous_conditions = get_commit_conditions();
+  const bool is_handled = guard.handle_message(
+      message, [this](GroupId group) { return can_seal_group(group); }, now);
+  if (get_commit_conditions() != previous_conditions) {
     advance_commits(now);
   }
-}
-
-bool ReplicationService::handle_liveness_probe(const Message& message) const {
-  Transport& transport = context_.actor.transport;
-  dispatch_message<LivenessProbe>(message, [&](const LivenessProbe& probe) {
-    if (probe.witnessed_group && can_seal_group(*probe.witnessed_group)) {
-      transport.send(message.sender, LivenessReply{probe.round, probe.witnessed_group});
-    }
-  });
-  return answer_liveness_probe(transport, message);
+  return is_handled;
 }
 
 bool ReplicationService::can_seal_group(GroupId group) const {
@@ -94,15 +97,15 @@ bool ReplicationService::can_seal_group(GroupId group) const {
          contains_member(view.groups[group.value].witnesses, context_.get_self()) &&
          view.topology.get_worker_count(context_.actor.self.node) ==
              context_.actor.get_worker_count() &&
-         std::ranges::all_of(witnesses_, [&](const auto& entry) {
-           return view.topology.get_group(entry.first) != group ||
-                  entry.second.has_records_of_primary();
+         std::ranges::all_of(view.topology.list_partitions(group), [&](PartitionId partition) {
+           const auto entry = witnesses_.find(partition);
+           return entry == witnesses_.end() || entry->second.has_records_of_primary();
          });
 }
 
 void ReplicationService::advance_commits(TimePoint now) {
   for (const auto& replica : replicas_) {
-    replica->handle_split_round(now);
+    replica->handle_guard_progress(now);
   }
 }
 
@@ -125,9 +128,11 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
   if (!has_view() || sender.node.value >= context_.view.topology.nodes.size()) {
     return;
   }
-  if (partition.value < replica_by_partition_.size() &&
-      replica_by_partition_[partition.value] != nullptr) {
-    replica_by_partition_[partition.value]->handle_message(sender, message, now);
+  if (context_.piece_scheduler.handle_message(message, now)) {
+    return;
+  }
+  if (PartitionReplica* replica = find_replica(partition)) {
+    replica->handle_message(sender, message, now);
     context_.request_poll(partition);
     return;
   }
@@ -190,24 +195,26 @@ Status ReplicationService::check_log_memory() const {
 }
 
 void ReplicationService::install_view(View view, TimePoint now) {
-  const bool was_live = has_view() && is_live_process(context_.view, context_.get_self());
+  if (has_view()) {
+    probe_links(view);
+  }
   context_.view = std::move(view);
+  context_.view_dependencies->install_view(context_.view);
   if (context_.actor.self.node == kArbitratorId) {
     auto& worker_count = context_.view.topology.nodes[kArbitratorId.value].description.worker_count;
     context_.is_addressable = worker_count == context_.actor.get_worker_count();
     worker_count = context_.actor.get_worker_count();
   }
   idle_marker_.add_released_groups();
-  if (was_live && !is_live_process(context_.view, context_.get_self())) {
-    probe_links();
-  }
   const auto count_partitions = [](const GroupView& group) { return group.primaries.size(); };
   const GroupView& own_group =
       context_.actor.self.node == kArbitratorId
           ? *std::ranges::max_element(context_.view.groups, {}, count_partitions)
           : context_.view.get_group(context_.actor.self.node);
   context_.node_partition_count = std::max<std::size_t>(count_partitions(own_group), 1);
-  context_.split_guard.install_view(context_.view, now);
+  if (context_.actor.self.node != kArbitratorId) {
+    context_.write_guard.install_view(context_.view, now);
+  }
   for (const auto& replica : replicas_) {
     replica->install_view(now);
   }
@@ -231,6 +238,8 @@ void ReplicationService::update_witnesses() {
     return;
   }
   restore_witness_logs();
+  restore_mirrored_witness_logs();
+  context_.inherited_logs.discard_obsolete_tails();
   for (GroupId group; group.value < context_.view.topology.group_count; ++group.value) {
     add_witnesses(group);
   }
@@ -240,6 +249,9 @@ void ReplicationService::restore_witness_logs() {
   const View& view = context_.view;
   for (StoredWitnessLog& stored : std::exchange(stored_logs_, {})) {
     const PartitionId partition = stored.partition;
+    if (stored.cluster_id == view.cluster_id && find_replica(partition) != nullptr) {
+      context_.inherited_logs.take_tail(stored);
+    }
     if (stored.cluster_id != view.cluster_id) {
       DiscardWitnessPieces discard{partition};
       std::ranges::transform(stored.pieces, std::back_inserter(discard.ids),
@@ -260,27 +272,130 @@ void ReplicationService::restore_witness_logs() {
   }
 }
 
-void ReplicationService::close_witness_logs(const CloseWitnessLogs& request) {
-  if (request.ends_generation) {
-    idle_marker_.remove_file();
+void ReplicationService::restore_mirrored_witness_logs() {
+  if (!has_read_inherited_files() || !context_.inherited_logs.has_mirrored_ends()) {
+    return;
   }
-  bool is_complete = true;
-  for (auto& [partition, witness] : witnesses_) {
-    witness.close_log(request.ends_generation);
-    is_complete &= !witness.get_log().has_pending_write();
-  }
-  if (is_complete && !std::exchange(has_confirmed_close_, true)) {
-    context_.actor.transport.send(get_control_endpoint(context_.actor.self.node), request);
+  for (const PartitionId partition : list_missing_witness_logs()) {
+    if (const auto tail = context_.inherited_logs.find_witness_tail(partition)) {
+      Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;
+      witness.get_log().restore_mirrored_tail(*tail);
+      if (!witness.install_view()) {
+        witnesses_.erase(partition);
+      }
+    }
   }
 }
 
-// The other side of a split has closed its connections unnoticed. Each would lose the first votes
-// that this node relays after its return, and neither their sender nor their receiver would know.
-void ReplicationService::probe_links() {
+// A successor mirrors the logs that it has inherited before it reports them.
+void ReplicationService::update_mirror(ReplicaMirror& mirror) {
+  mirror.record_views(context_.view_dependencies->get_views());
+  for (const PartitionId partition : mirrored_witnesses_) {
+    if (!witnesses_.contains(partition)) {
+      mirror.record_end(partition, std::nullopt);
+    }
+  }
+  mirrored_witnesses_.clear();
+  for (const auto& [partition, witness] : witnesses_) {
+    if (find_replica(partition) == nullptr) {
+      witness.get_log().update_mirror(mirror);
+      mirrored_witnesses_.push_back(partition);
+    }
+  }
+  for (const auto& replica : replicas_) {
+    replica->update_mirror(mirror);
+  }
+  mirror.finish_update();
+}
+
+void ReplicationService::close_logs(const CloseLogs& request, TimePoint now) {
+  if (request.ends_generation) {
+    idle_marker_.remove_file();
+    return;
+  }
+  is_closed_ = true;
+  LogsClosed closed{{has_view() ? context_.view.get_generation() : 0}};
+  closed.ends.views = context_.view_dependencies->get_views();
+  for (const auto& replica : replicas_) {
+    closed.lacks_inherited_log |= !replica->is_incoming() && replica->lacks_inherited_log();
+    if (const std::optional<ReplicaLogEnd> end = replica->close_log(now)) {
+      closed.ends.replicas[replica->get_partition()] = *end;
+    }
+  }
+  for (const auto& [partition, witness] : witnesses_) {
+    closed.ends.witnesses[partition] = witness.get_log().get_tail();
+  }
+  context_.actor.transport.send(get_control_endpoint(context_.actor.self.node), closed);
+}
+
+TimePoint ReplicationService::poll_closed_logs(TimePoint now) {
+  for (auto& [partition, witness] : witnesses_) {
+    witness.close_log(close_request_.value().ends_generation);
+  }
+  const TimePoint deadline = poll_witnesses(now);
+  bool is_pending = false;
+  LogsSaved saved{.is_ok = true};
+  for (const auto& [partition, witness] : witnesses_) {
+    const WitnessLog& log = witness.get_log();
+    const bool has_failed = log.has_failed_tail_write() || log.has_bad_disk(now);
+    is_pending |= log.has_pending_write() && !has_failed;
+    saved.is_ok &= !has_failed;
+  }
+  for (const auto& replica : replicas_) {
+    is_pending |= is_closed_ && replica->has_pending_write();
+    saved.is_ok &= !replica->has_failed_tail_write();
+  }
+  if (!is_pending && !std::exchange(has_confirmed_close_, true)) {
+    context_.actor.transport.send(get_control_endpoint(context_.actor.self.node), saved);
+  }
+  return deadline;
+}
+
+bool ReplicationService::has_inherited_witness_log(PartitionId partition) const {
+  const auto witness = witnesses_.find(partition);
+  return (witness == witnesses_.end() ? LogPosition{} : witness->second.get_log().get_tail()) >=
+         context_.inherited_logs.get_witness_end(partition);
+}
+
+bool ReplicationService::has_read_inherited_files() const {
+  return context_.inherited_logs.is_predecessor_listed() && !context_.is_reading_witness_files &&
+         stored_logs_.empty();
+}
+
+std::vector<PartitionId> ReplicationService::list_missing_witness_logs() const {
+  std::vector<PartitionId> partitions;
   const Topology& topology = context_.view.topology;
-  for (const GroupView& group : context_.view.groups) {
-    for (const Member member : group.live) {
-      for (std::uint32_t index = 0; index < topology.get_worker_count(member.node); ++index) {
+  for (PartitionId partition; partition.value < topology.get_partition_count(); ++partition.value) {
+    if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self &&
+        !has_inherited_witness_log(partition)) {
+      partitions.push_back(partition);
+    }
+  }
+  return partitions;
+}
+
+void ReplicationService::add_inherited_logs_to_report(WorkerReport& report) const {
+  report.has_inherited_logs = has_read_inherited_files();
+  if (report.has_inherited_logs) {
+    for (const PartitionId partition : list_missing_witness_logs()) {
+      report.lost_witness_logs.push_back(context_.view.topology.get_group(partition));
+    }
+  }
+}
+
+// The other side of a split has closed its connections unnoticed, and so has a host that has lost
+// power. Each would lose the first votes that this node relays, and neither their sender nor their
+// receiver would know.
+void ReplicationService::probe_links(const View& next) {
+  const View& view = context_.view;
+  const Member self = context_.get_self();
+  const bool is_leaving = is_live_process(view, self) && !is_live_process(next, self);
+  for (const Member member : list_live_nodes(next)) {
+    const Member* previous =
+        view.topology.is_member(member.node) ? find_last_replica(view, member.node) : nullptr;
+    const bool has_restarted = previous != nullptr && *previous != member;
+    if (is_leaving || (has_restarted && self.node != kArbitratorId)) {
+      for (std::uint32_t index = 0; index < next.topology.get_worker_count(member.node); ++index) {
         context_.actor.transport.send(get_worker_endpoint(member.node, index), LinkProbe{});
       }
     }
@@ -301,7 +416,8 @@ void ReplicationService::add_witnesses(GroupId group) {
     for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
       if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
         Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;
-        if (was_idle) {
+        if (was_idle || (is_restarted && context_.inherited_logs.is_predecessor_listed() &&
+                         has_inherited_witness_log(partition))) {
           witness.record_idle_predecessor();
         }
       }
@@ -350,7 +466,9 @@ void ReplicationService::handle_link_failure(Endpoint peer, LinkFailure failure,
 
 TimePoint ReplicationService::poll(TimePoint now) {
   if (close_request_) [[unlikely]] {
-    close_witness_logs(*close_request_);
+    if (const TimePoint deadline = poll_closed_logs(now); is_closed_) {
+      return deadline;
+    }
   }
   if (!has_view()) {
     return kNever;
@@ -364,16 +482,17 @@ TimePoint ReplicationService::poll(TimePoint now) {
         });
   }
   TimePoint deadline = poll_replicas(now);
-  deadline = std::min(deadline, context_.split_guard.poll(now));
-  if (was_steady && is_steady_ && witnesses_.empty() && !sent_report_.has_bad_witness_disk)
-      [[likely]] {
+  deadline = std::min(deadline, context_.write_guard.poll(now));
+  if (was_steady && is_steady_ && witnesses_.empty() && !sent_report_.has_bad_witness_disk &&
+      !context_.piece_scheduler.is_active()) [[likely]] {
     return deadline;
   }
   if (resume_deferred_restore()) {
     deadline = now;
   }
-  deadline = std::min(deadline, poll_witnesses(now));
+  deadline = std::min({deadline, poll_witnesses(now), context_.piece_scheduler.poll(now)});
   send_report(now);
+  send_witnessed_epoch();
   return std::min(deadline, bad_disk_expiry_time_);
 }
 
@@ -418,12 +537,25 @@ bool ReplicationService::resume_deferred_restore() {
   return true;
 }
 
+void ReplicationService::send_witnessed_epoch() {
+  Epoch epoch = kLastEpoch;
+  for (const auto& replica : replicas_) {
+    epoch = replica->is_incoming() ? epoch : std::min(epoch, replica->get_witnessed_epoch());
+  }
+  if (observer_ != nullptr && std::exchange(sent_witnessed_epoch_, epoch) != epoch) {
+    context_.actor.transport.send(get_control_endpoint(context_.actor.self.node),
+                                  WitnessedEpochUpdate{epoch});
+  }
+}
+
 void ReplicationService::send_report(TimePoint now) {
   constexpr Duration kProgressInterval = 100ms;
   WorkerReport report{.term = context_.view.get_group(context_.actor.self.node).term,
                       .is_started = true,
                       .is_at_seal = true};
+  report.fork_bounds.has_other_view = context_.view_dependencies->has_discarded_view();
   add_witnesses_to_report(report, now);
+  add_inherited_logs_to_report(report);
   if (witnesses_.empty() && sent_report_.has_bad_witness_disk && now < bad_disk_expiry_time_) {
     report.has_bad_witness_disk = true;
     bad_disk_expiry_time_ = std::min(bad_disk_expiry_time_,

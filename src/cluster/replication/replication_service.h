@@ -27,7 +27,13 @@ class ReplicationService final : public Actor {
   void add_partition(PartitionId partition, ReplicatedState& state, ReplicaStore& store);
   void remove_partition(PartitionId partition, TimePoint now);
   void set_fenced(bool is_fenced) { context_.is_fenced = is_fenced; }
+  [[nodiscard]] std::shared_ptr<ViewDependencies> get_view_dependencies() const {
+    return context_.view_dependencies;
+  }
 
+  // Returns true once the worker acknowledges nothing more, because its process exits. It must then
+  // get no view and no message of another process.
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Returns true while any partition is being restored from disk.
   [[nodiscard]] bool is_restoring() const {
     return !is_steady_ && std::ranges::any_of(replicas_, &PartitionReplica::is_restoring);
@@ -37,9 +43,11 @@ class ReplicationService final : public Actor {
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                            TimePoint now) override;
   TimePoint poll(TimePoint now) override;
-  void handle_split_reply(Endpoint sender, const SplitProbeReply& reply, TimePoint now);
-  // Returns false if `message` is no LivenessProbe.
-  bool handle_liveness_probe(const Message& message) const;
+  // Precondition: `mirror` is active.
+  void update_mirror(ReplicaMirror& mirror);
+  // Returns false if `message` is not for the WriteGuard.
+  bool handle_guard_message(const Message& message, TimePoint now);
+  [[nodiscard]] WriteGuard& get_write_guard() { return context_.write_guard; }
 
   // Returns the reason to refuse new writes, if too much of the worker's log is not durable. That
   // also bounds the backlog of each disk that counts.
@@ -55,6 +63,10 @@ class ReplicationService final : public Actor {
 
  private:
   [[nodiscard]] bool has_view() const { return !context_.view.groups.empty(); }
+  [[nodiscard]] PartitionReplica* find_replica(PartitionId partition) const {
+    return partition.value < replica_by_partition_.size() ? replica_by_partition_[partition.value]
+                                                          : nullptr;
+  }
   // Returns true if this worker's witness logs of `group` suffice for a seal.
   [[nodiscard]] bool can_seal_group(GroupId group) const;
   void end_steady_state();
@@ -62,13 +74,24 @@ class ReplicationService final : public Actor {
   TimePoint poll_replicas(TimePoint now);
   void install_view(View view, TimePoint now);
   void advance_commits(TimePoint now);
-  void probe_links();
+  void probe_links(const View& next);
   void update_witnesses();
   // Adds the stored logs that the view is recent enough to judge.
   void restore_witness_logs();
+  // Extends the witness logs from the mirror of a crashed predecessor, once its files are read.
+  void restore_mirrored_witness_logs();
   void add_witnesses(GroupId group);
   void handle_store_message(const Message& message, TimePoint now);
-  void close_witness_logs(const CloseWitnessLogs& request);
+  void close_logs(const CloseLogs& request, TimePoint now);
+  // Returns the time of the next call. Precondition: close_logs has been called.
+  TimePoint poll_closed_logs(TimePoint now);
+  // Returns true if the witness log of `partition` has all that the predecessor acknowledged.
+  [[nodiscard]] bool has_inherited_witness_log(PartitionId partition) const;
+  // Returns true if the view lists a predecessor, and the witnesses have the logs of its files.
+  [[nodiscard]] bool has_read_inherited_files() const;
+  // Returns this worker's partitions for which has_inherited_witness_log is false.
+  [[nodiscard]] std::vector<PartitionId> list_missing_witness_logs() const;
+  void add_inherited_logs_to_report(WorkerReport& report) const;
   void record_epochs(const EpochUpdate& update);
   void add_witnesses_to_report(WorkerReport& report, TimePoint now) const;
   void route_message(const Message& message, TimePoint now);
@@ -81,6 +104,7 @@ class ReplicationService final : public Actor {
     return std::max(context_.settings.catch_up_log_bytes, context_.settings.uncommitted_log_bytes);
   }
   [[nodiscard]] std::uint64_t count_non_durable_bytes() const;
+  void send_witnessed_epoch();
   void send_report(TimePoint now);
 
   ReplicationContext context_;
@@ -91,16 +115,19 @@ class ReplicationService final : public Actor {
   bool is_steady_ = false;  // All replicas are.
   std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
+  std::vector<PartitionId> mirrored_witnesses_;  // Those of the last update_mirror.
   IdleMarker idle_marker_{context_};
   std::vector<GroupId>
       backfilling_groups_;                 // They have former witnesses, and this node holds logs.
   std::vector<GroupId> restarted_groups_;  // See is_restarted_holder.
   std::vector<StoredWitnessLog> stored_logs_;
-  std::optional<CloseWitnessLogs> close_request_;
+  std::optional<CloseLogs> close_request_;
+  bool is_closed_ = false;
   bool has_confirmed_close_ = false;
   // Without a log, nothing shows that a bad disk works again. It counts as bad until this time.
   TimePoint bad_disk_expiry_time_ = kNever;
   WorkerReport sent_report_;
+  Epoch sent_witnessed_epoch_;
   TimePoint next_progress_time_;
   Metric& log_memory_refusal_counter_ = context_.actor.metrics.get_counter(
       "log_memory_refusals_total",

@@ -10,9 +10,17 @@ bool precedes_return(const View& view, PartitionId partition, const ReplicaLog& 
 
 void truncate_to_seal(const View& view, PartitionId partition, ReplicaLog& log) {
   const LogPosition end = find_complete_seal(view, partition)->end;
-  const Lsn last_lsn = log.get_buffer().contains(end) ? end.lsn : log.get_commit_lsn();
-  log.truncate_after(last_lsn);
-  log.advance_commit(last_lsn);
+  LogPosition last = log.summarize().commit;
+  for (const LogPosition term_end : log.summarize().term_ends) {
+    if (term_end.term <= end.term) {
+      last = log.get_buffer().get_position(std::min(term_end.lsn, end.lsn));
+    }
+  }
+  log.truncate_after(last.lsn);
+  // One primary writes each term, so a log with a record of that term equals the seal up to it.
+  if (last.term == end.term) {
+    log.advance_commit(last.lsn);
+  }
 }
 
 bool SealFetcher::can_fetch() const {

@@ -9,7 +9,8 @@ namespace tessdb {
 // Returns true if `log` belongs to a sealed partition and has no record from after its return.
 bool precedes_return(const View& view, PartitionId partition, const ReplicaLog& log);
 
-// Commits the records of `log` that the seal is known to contain, and discards the others.
+// Commits the records of `log` that the seal is known to contain, and discards those that it cannot
+// contain. The others may be committed, and a witness may have their only copy.
 // Precondition: precedes_return, and no uncommitted record is applied.
 void truncate_to_seal(const View& view, PartitionId partition, ReplicaLog& log);
 

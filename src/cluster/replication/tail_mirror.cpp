@@ -20,6 +20,7 @@ struct MirrorHeader {
 
 struct MirroredBatch {
   ViewNumber view;
+  Epoch min_restart_epoch;
   Lsn commit_lsn = 0;
   ByteView records;
 };
@@ -118,8 +119,9 @@ Status TailMirror::append_records() {
       range = log_.get_recent_records().read(range.last_lsn, tail_.lsn,
                                              context_.settings.copy_piece_bytes);
     }
-    const std::string bytes =
-        encode_to_string(MirroredBatch{view_, std::min(commit_lsn_, range.last_lsn), range.bytes});
+    const std::string bytes = encode_to_string(
+        MirroredBatch{view_, find_min_restart_epoch(context_.view.get_group(partition_), tail_),
+                      std::min(commit_lsn_, range.last_lsn), range.bytes});
     TESSDB_RETURN_IF_ERROR(file_->write_at(file_bytes_, bytes));
     file_bytes_ += bytes.size();
   } while (range.last_lsn < tail_.lsn);
@@ -136,7 +138,11 @@ Result<std::vector<MirroredPiece>> read_tail_mirror(FileSystem& shared_memory,
   if (name.ends_with(kPartialMirrorSuffix)) {
     return std::vector<MirroredPiece>();
   }
-  TESSDB_ASSIGN_OR_RETURN(file, shared_memory.open_file(name, {}));
+  Result<std::unique_ptr<File>> opened = shared_memory.open_file(name, {});
+  if (opened.get_code() == ErrorCode::kCorruption) {
+    return std::vector<MirroredPiece>();
+  }
+  TESSDB_ASSIGN_OR_RETURN(file, std::move(opened));
   TESSDB_ASSIGN_OR_RETURN(size, file->get_size());
   std::string bytes(size, '\0');
   TESSDB_RETURN_IF_ERROR(file->read_at(0, bytes).get_status());
@@ -154,6 +160,7 @@ Result<std::vector<MirroredPiece>> read_tail_mirror(FileSystem& shared_memory,
   visit_encoded<MirroredBatch>(decoder.get_remainder(), [&](const MirroredBatch& batch) {
     is_valid = is_valid && try_append_records(batch.records, buffer);
     header.view = batch.view;
+    header.min_restart_epoch = batch.min_restart_epoch;
     commit_lsn = batch.commit_lsn;
   });
   if (!is_valid || commit_lsn > buffer.get_tail().lsn) {

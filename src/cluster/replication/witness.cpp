@@ -24,6 +24,16 @@ WitnessTailResponse make_tail_response(const WitnessTailRequest& request, Lsn la
   return response;
 }
 
+// Returns Epoch{} if `piece` has no close record.
+Epoch find_last_closed_epoch(const LogPiece& piece) {
+  Epoch epoch;
+  ByteView remainder = piece.records;
+  while (const std::optional<LogRecord> record = consume_log_record(remainder)) {
+    epoch = find_closed_epoch(*record).value_or(epoch);
+  }
+  return epoch;
+}
+
 }  // namespace
 
 bool is_restarted_holder(const View& view, const GroupView& group, Member self) {
@@ -66,13 +76,12 @@ void Witness::close_log(bool ends_generation) {
   }
   follower_.reset();
   if (ends_generation) {
-    // The record that closes the last durable epoch is committed, but the primary may not have said
-    // so yet. The next recovery discards whatever follows it.
-    log_.get_recent_log().advance_commit(log_.get_tail().lsn);
     remove_mirror();
   }
   if (is_listed_) {
     log_.write_tail({context_.actor.incarnation, ends_generation ? Term{} : kLastTerm});
+  } else if (!ends_generation && log_.get_tail().lsn > log_.get_commit_lsn()) {
+    log_.write_tail(coverage_);  // A later view may list this process.
   } else {
     log_.archive_records(0);
   }
@@ -108,7 +117,7 @@ bool Witness::is_needed() const {
 }
 
 // Until the generation ends, nothing distinguishes those records from the remaining nodes' log.
-bool Witness::may_have_discarded_history() const {
+bool Witness::is_excluded_by_declaration() const {
   const View& view = context_.view;
   const Member self = context_.get_self();
   return may_have_discarded_log(view, self.node) && !is_restarted_holder(view, get_group(), self);
@@ -126,7 +135,7 @@ bool Witness::install_view() {
   if (!is_listed_ || is_new_generation) {
     remove_mirror();
   }
-  if (!is_listed_ && (!(has_unlisted_records_ && is_needed()) || may_have_discarded_history())) {
+  if (!is_listed_ && (!(has_unlisted_records_ && is_needed()) || is_excluded_by_declaration())) {
     log_.discard_archive();
     return false;
   }
@@ -187,7 +196,7 @@ std::optional<bool> Witness::extends_every_disk() const {
 }
 
 bool Witness::has_whole_log() const {
-  return follower_ && !backfill_ && log_.get_tail().term >= witness_term_;
+  return follower_ && !backfill_ && log_.get_archive().find_synced_end().term >= witness_term_;
 }
 
 void Witness::handle_message(Member sender, const Message& message, TimePoint now) {
@@ -205,10 +214,13 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
     }
     update_coverage();
   }
+  if (contains_member(get_group().live, sender)) {
+    group_contact_time_ = now;
+  }
   dispatch_message<FetchRequest>(message, [&](const FetchRequest& request) {
-    if (!send_piece_before_restart(sender, request)) {
-      send_fetched_pieces(sender, request, log_.find_common_lsn(request.log));
-    }
+    is_group_silent_ = find_member(get_group().witnesses, context_.actor.self.node) != nullptr &&
+                       now - 4 * context_.settings.retransmit_interval > group_contact_time_;
+    answer_fetch_request(sender, request, log_.find_common_lsn(request.log));
   });
   dispatch_message<ReplicaProgress>(
       message, [&](const ReplicaProgress& progress) { handle_replica_progress(sender, progress); });
@@ -220,8 +232,10 @@ void Witness::handle_message(Member sender, const Message& message, TimePoint no
   });
   dispatch_message<WitnessTailRequest>(
       message, [&](const WitnessTailRequest& request) { answer_holder(sender, request); });
-  dispatch_message<BackfillRequest>(
-      message, [&](const BackfillRequest& request) { answer_backfill_request(sender, request); });
+  dispatch_message<BackfillRequest>(message, [&](const BackfillRequest& request) {
+    schedule_piece(sender.node, request.is_urgent,
+                   std::bind_front(&Witness::answer_backfill_request, this, sender, request));
+  });
   dispatch_message<BackfillResponse>(message, [&](BackfillResponse& response) {
     handle_backfill_response(sender, response, now);
   });
@@ -232,15 +246,30 @@ void Witness::handle_replica_progress(Member sender, const ReplicaProgress& prog
     return;
   }
   record_requirements(progress.common_durable_lsn, progress.max_group_bytes);
-  if (log_.get_archive().get_end().lsn < progress.checkpoint_lsn &&
-      log_.get_commit_lsn() >= progress.checkpoint_lsn) {
-    log_.archive_records(0);
-  }
+  send_progress(sender.node);
+}
+
+void Witness::send_progress(NodeId replica) {
   context_.send_unless_backlogged(
-      sender.node,
-      WitnessProgress{partition_, progress.term,
-                      needs_records_of_primary() ? 0 : log_.get_archive().get_synced_lsn()},
-      Urgency::kDeferred);
+      replica, WitnessProgress{partition_, get_group().term,
+                               needs_records_of_primary() ? 0 : log_.get_archive().get_synced_lsn(),
+                               log_.get_closes().get_epoch()});
+}
+
+TimePoint Witness::poll_closes(TimePoint now) {
+  CloseTracker& closes = log_.get_closes();
+  if (closes.get_deadline() == kNever) {
+    return kNever;
+  }
+  // A backfill can take long, and the status shows that it has not ended.
+  const Lsn synced_lsn = log_.get_archive().find_synced_end(/*includes_backfill=*/false).lsn;
+  if (closes.release_epochs(log_.has_bad_disk(now) ? log_.get_commit_lsn() : synced_lsn, now) &&
+      follower_) {
+    for (const Member replica : get_group().live) {
+      send_progress(replica.node);
+    }
+  }
+  return closes.get_deadline();
 }
 
 void Witness::record_requirements(Lsn common_durable_lsn, std::uint64_t max_group_bytes) {
@@ -270,7 +299,7 @@ TimePoint Witness::poll(bool is_memory_full, TimePoint now) {
   is_memory_full |= log_.count_unwritten_bytes() > context_.get_max_unwritten_bytes();
   const TimePoint deadline =
       follower_ && !is_memory_full ? std::min(follower_->poll(now), poll_backfill(now)) : kNever;
-  return std::min({deadline, poll_search(now), log_.poll(now)});
+  return std::min({deadline, poll_search(now), log_.poll(now), poll_closes(now)});
 }
 
 bool Witness::is_collecting() const {
@@ -281,71 +310,74 @@ bool Witness::is_collecting() const {
           (is_searching() && log_.has_earlier_archives() && search_.round_count <= 1));
 }
 
-// If the primary stopped before this log began, no backfill can adopt the earlier archives. Those
-// from before a declaration may have its discarded history.
-bool Witness::send_piece_before_restart(Member requester, const FetchRequest& request) {
-  const View& view = context_.view;
-  if (!request.needs_restart_epoch || request.term != get_group().term || log_.is_started() ||
-      view.restart_epochs.empty() ||
-      view.restart_epochs.back().generation + 1 != view.get_generation()) {
-    return false;
+void Witness::schedule_piece(NodeId receiver, bool is_urgent, PieceScheduler::Sender sender) {
+  if (is_urgent || get_group().is_promoting || get_group().is_offline() || context_.is_fenced ||
+      receiver == context_.actor.self.node) {
+    sender(/*ticket=*/0);
+  } else {
+    context_.piece_scheduler.add_sender(partition_, context_.get_endpoint(receiver, partition_),
+                                        std::move(sender));
   }
-  const Epoch restart_epoch = view.restart_epochs.back();
-  const Lsn next_lsn = request.log.commit.lsn + 1;
-  LogArchive* archive = log_.find_archive(restart_epoch.generation, next_lsn);
-  if (archive == nullptr) {
-    return false;
-  }
-  FetchResponse response = make_fetch_response(request, {});
-  response.tail = archive->get_end();
-  response.commit_lsn = response.tail.lsn;
-  if (request.window_bytes == 0) {
-    response.availability = RecordAvailability::kPresent;
-    response.has_next_piece = log_.has_pending_read(requester.node);
-    context_.send(requester.node, response);
-    return true;
-  }
-  archive->read_piece(next_lsn, requester.node,
-                      [this, requester, response, restart_epoch](const LogPiece& piece) mutable {
-                        response.piece = piece;
-                        truncate_after_close(restart_epoch, response.piece);
-                        context_.send(requester.node, response);
-                      });
-  return true;
 }
 
-void Witness::send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn) {
+void Witness::answer_fetch_request(Member requester, const FetchRequest& request, Lsn after_lsn) {
+  if (request.window_bytes == 0) {
+    send_fetched_piece(requester, request, after_lsn, /*ticket=*/0);
+  } else {
+    schedule_piece(
+        requester.node, request.is_urgent || is_group_silent_,
+        std::bind_front(&Witness::send_fetched_piece, this, requester, request, after_lsn));
+  }
+}
+
+void Witness::send_fetched_piece(Member requester, FetchRequest request, Lsn after_lsn,
+                                 PieceScheduler::Ticket ticket) {
+  PieceScheduler& scheduler = context_.piece_scheduler;
   // If the stream is ahead of the installed view, a later view has ended the requester's term.
   if (request.term != get_group().term || log_.get_tail().term > request.term) {
+    scheduler.record_piece(ticket, 0);
     return;
   }
   FetchResponse response = make_fetch_response(request, log_.get_recent_log());
+  // A log that has not started in this generation ends before its archives.
+  if (const LogArchive* archive = log_.find_forward_source(after_lsn + 1, request.closed_epoch)) {
+    response.tail = std::max(response.tail, archive->get_end());
+    response.commit_lsn = archive->get_end().lsn;
+  }
   if (request.window_bytes == 0 || response.tail <= response.requester_tail) {
-    response.has_next_piece = log_.has_pending_read(requester.node);
+    response.has_next_piece =
+        log_.has_pending_read(requester.node) ||
+        scheduler.has_sender(partition_, context_.get_endpoint(requester.node, partition_));
     response.is_collecting = is_collecting();
-    if (response.tail > response.requester_tail && log_.contains(after_lsn + 1)) {
+    if (response.tail > response.requester_tail &&
+        log_.can_read_forward(after_lsn + 1, request.closed_epoch)) {
       response.availability = RecordAvailability::kPresent;
     } else if (context_.is_reading_witness_files ||
                (is_searching() && (search_.source || (backfill_ && search_.round_count <= 1)))) {
       response.availability = RecordAvailability::kUnknown;
     }
     context_.send(requester.node, response);
+    scheduler.record_piece(ticket, 0);
     return;
   }
-  log_.read_piece(after_lsn + 1, ReadDirection::kForward, requester.node,
-                  [this, requester, request, response](const LogPiece& piece) mutable {
-                    response.has_next_piece = !piece.records.empty() &&
-                                              piece.last_lsn < response.tail.lsn &&
-                                              piece.records.size() < request.window_bytes;
-                    response.piece = piece;
-                    context_.send(requester.node, response);
-                    if (response.has_next_piece) {
-                      request.window_bytes -= piece.records.size();
-                      // If this piece is lost, the next must not look like the earliest one.
-                      request.log = {};
-                      send_fetched_pieces(requester, std::move(request), piece.last_lsn);
-                    }
-                  });
+  log_.read_forward(after_lsn + 1, request.closed_epoch, requester.node,
+                    [this, requester, request, response, ticket](const LogPiece& piece) mutable {
+                      request.closed_epoch =
+                          std::max(request.closed_epoch, find_last_closed_epoch(piece));
+                      response.has_next_piece =
+                          !piece.records.empty() && piece.records.size() < request.window_bytes &&
+                          log_.can_read_forward(piece.last_lsn + 1, request.closed_epoch);
+                      response.piece = piece;
+                      response.views = context_.view_dependencies->get_views();
+                      context_.send(requester.node, response);
+                      context_.piece_scheduler.record_piece(ticket, piece.records.size());
+                      if (response.has_next_piece) {
+                        request.window_bytes -= piece.records.size();
+                        // If this piece is lost, the next must not look like the earliest one.
+                        request.log = {};
+                        answer_fetch_request(requester, request, piece.last_lsn);
+                      }
+                    });
 }
 
 bool Witness::awaits_first_backfill() const {
@@ -364,24 +396,26 @@ void Witness::answer_holder(Member sender, const WitnessTailRequest& request) {
     return;
   }
   const Lsn last_lsn = request.last_lsn;
-  log_.read_piece(last_lsn, ReadDirection::kBackward, sender.node,
-                  [this, sender, request, last_lsn](const LogPiece& piece) {
-                    context_.send(sender.node, make_tail_response(request, last_lsn, piece));
-                  });
+  log_.read_backward(last_lsn, sender.node,
+                     [this, sender, request, last_lsn](const LogPiece& piece) {
+                       context_.send(sender.node, make_tail_response(request, last_lsn, piece));
+                     });
 }
 
-void Witness::answer_backfill_request(Member sender, const BackfillRequest& request) {
+void Witness::answer_backfill_request(Member sender, const BackfillRequest& request,
+                                      PieceScheduler::Ticket ticket) {
   const bool has_oldest_record = is_listed_ && log_.is_started() && !backfill_ &&
                                  request.base.lsn <= log_.get_base().lsn &&
                                  !log_.get_archive().has_dropped_piece();
-  log_.read_piece(request.base.lsn, ReadDirection::kBackward, sender.node,
-                  [this, sender, base = request.base, has_oldest_record](const LogPiece& piece) {
-                    context_.send(sender.node,
-                                  BackfillResponse{partition_, base, has_oldest_record, piece,
-                                                   /*is_last=*/false,
-                                                   context_.common_durable_lsns.at(partition_),
-                                                   context_.get_witness_log_limit()});
-                  });
+  log_.read_backward(
+      request.base.lsn, sender.node,
+      [this, sender, base = request.base, has_oldest_record, ticket](const LogPiece& piece) {
+        context_.send(sender.node, BackfillResponse{partition_, base, has_oldest_record, piece,
+                                                    /*is_last=*/false,
+                                                    context_.common_durable_lsns.at(partition_),
+                                                    context_.get_witness_log_limit()});
+        context_.piece_scheduler.record_piece(ticket, piece.records.size());
+      });
 }
 
 void Witness::handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now) {
@@ -453,7 +487,8 @@ TimePoint Witness::poll_search(TimePoint now) {
   }
   for (const NodeId node : search_.source ? std::vector{*search_.source} : list_search_sources()) {
     if (node != context_.actor.self.node || log_.has_earlier_archives()) {
-      context_.send_unless_backlogged(node, BackfillRequest{partition_, log_.get_base()});
+      context_.send_unless_backlogged(
+          node, BackfillRequest{partition_, log_.get_base(), context_.is_fenced});
     }
   }
   const Duration interval = context_.settings.retransmit_interval;
@@ -492,7 +527,8 @@ TimePoint Witness::poll_backfill(TimePoint now) {
     std::erase(holders, context_.get_primary(partition_));  // It has the highest load.
   }
   for (const Member holder : holders) {
-    context_.send_unless_backlogged(holder.node, BackfillRequest{partition_, log_.get_base()});
+    context_.send_unless_backlogged(
+        holder.node, BackfillRequest{partition_, log_.get_base(), context_.is_fenced});
   }
   backfill_->first_request_time = backfill_->first_request_time.value_or(now);
   // A repetition on a congested link would add another copy of the piece to its queue.

@@ -21,12 +21,15 @@ bool is_restarted_holder(const View& view, const GroupView& group, Member self);
 class Witness {
  public:
   Witness(ReplicationContext& context, PartitionId partition);
+  Witness(const Witness&) = delete;
+  Witness& operator=(const Witness&) = delete;
+  ~Witness() { context_.piece_scheduler.remove_senders(partition_); }
 
   // Adds the records of earlier processes. Precondition: the context's view is at least theirs.
   void restore_log(StoredWitnessLog stored);
   // The view's arbitrator has acknowledged no record, so any log covers its acknowledgements.
   void record_idle_predecessor();
-  // Stops acknowledging for good, and writes all records to disk. See CloseWitnessLogs.
+  // Stops acknowledging for good, and writes all records to disk. See CloseLogs.
   void close_log(bool ends_generation);
   // Acts on the context's view, which has just changed. Returns false if it releases this log.
   [[nodiscard]] bool install_view();
@@ -73,12 +76,15 @@ class Witness {
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
   [[nodiscard]] bool is_needed() const;
-  [[nodiscard]] bool may_have_discarded_history() const;
+  [[nodiscard]] bool is_excluded_by_declaration() const;
   [[nodiscard]] bool should_follow() const;
   void update_role();
   void remove_mirror();
   void update_coverage();
   void handle_replica_progress(Member sender, const ReplicaProgress& progress);
+  // Tells the live replicas when the watermark may pass another epoch.
+  TimePoint poll_closes(TimePoint now);
+  void send_progress(NodeId replica);
   void record_requirements(Lsn common_durable_lsn, std::uint64_t max_group_bytes);
   [[nodiscard]] bool needs_records_of_primary() const {
     return backfill_ && !backfill_->is_primary_exhausted;
@@ -90,14 +96,17 @@ class Witness {
   // Returns true until a witness without predecessors has taken over the records of the primary and
   // of its own files.
   [[nodiscard]] bool is_collecting() const;
-  // Returns false unless `request` needs records of an ended generation that this witness has.
-  bool send_piece_before_restart(Member requester, const FetchRequest& request);
-  void send_fetched_pieces(Member requester, FetchRequest request, Lsn after_lsn);
+  // Calls `sender` at once if the group may be waiting for the piece, and otherwise at its turn.
+  void schedule_piece(NodeId receiver, bool is_urgent, PieceScheduler::Sender sender);
+  void answer_fetch_request(Member requester, const FetchRequest& request, Lsn after_lsn);
+  void send_fetched_piece(Member requester, FetchRequest request, Lsn after_lsn,
+                          PieceScheduler::Ticket ticket);
   // Returns true if an absent replica's disk may lack records that only its peers have.
   [[nodiscard]] bool awaits_first_backfill() const;
   [[nodiscard]] bool has_installed_seal(const SealedLogId& log) const;
   void answer_holder(Member sender, const WitnessTailRequest& request);
-  void answer_backfill_request(Member sender, const BackfillRequest& request);
+  void answer_backfill_request(Member sender, const BackfillRequest& request,
+                               PieceScheduler::Ticket ticket);
   void handle_backfill_response(Member sender, BackfillResponse& response, TimePoint now);
   // Returns for how long the next piece has been requested, up to a limit.
   [[nodiscard]] Duration measure_backfill_delay(TimePoint now) const;
@@ -118,7 +127,10 @@ class Witness {
   std::optional<Backfill> backfill_;
   Search search_;
   bool reaches_every_disk_ = false;  // Every replica has synced the records before the base.
-  bool is_listed_ = false;           // The view lists this process as a log holder.
+  TimePoint group_contact_time_ = TimePoint::min();  // Of the last message of a live replica.
+  // At the last fetch request. The group may then wait for the requester.
+  bool is_group_silent_ = false;
+  bool is_listed_ = false;  // The view lists this process as a log holder.
   // It has had records that a backfill may have missed, so no view releases it while a replica is
   // absent.
   bool has_unlisted_records_ = false;

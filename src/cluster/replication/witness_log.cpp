@@ -3,6 +3,38 @@
 #include <algorithm>
 
 namespace tessdb {
+namespace {
+
+// Returns the most recent of `archives` that satisfies `predicate`, or nullptr.
+auto* find_newest_archive(auto& archives, const auto& predicate) {
+  auto& newest = *std::ranges::max_element(archives, {}, [&](const LogArchive& archive) {
+    return std::tuple(predicate(archive), archive.get_generation(), archive.get_end());
+  });
+  return predicate(newest) ? &newest : nullptr;
+}
+
+void truncate_after_close(Epoch epoch, LogPiece& piece) {
+  ByteView remainder = piece.records;
+  while (const std::optional<LogRecord> record = consume_log_record(remainder)) {
+    if (find_closed_epoch(*record) >= epoch) {
+      piece.last_lsn = record->position.lsn;
+      piece.records.resize(piece.records.size() - remainder.size());
+      return;
+    }
+  }
+}
+
+// Returns the part of `records` after `position`, or nullopt if no record has that position.
+std::optional<ByteView> find_records_after(LogPosition position, ByteView records) {
+  while (const std::optional<LogRecord> record = consume_log_record(records)) {
+    if (record->position == position) {
+      return records;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 WitnessLog::WitnessLog(ReplicationContext& context, PartitionId partition)
     : context_(context), partition_(partition) {
@@ -28,15 +60,22 @@ bool WitnessLog::handle_restart() {
   return true;
 }
 
+// The rest of an earlier generation is known to be discarded only once a later record follows.
+bool WitnessLog::supersedes_archive(const LogArchive& earlier) const {
+  const LogArchive& current = get_archive();
+  const LogPosition synced_end = current.find_synced_end();
+  return earlier.get_base().lsn >= current.get_base().lsn &&
+         (earlier.get_end().lsn <= synced_end.lsn ||
+          (earlier.get_generation() < current.get_generation() &&
+           synced_end.term >= context_.view.generation_term));
+}
+
 void WitnessLog::join_archives() {
   LogArchive& current = archives_.back();
   for (auto earlier = archives_.begin(); is_started() && &*earlier != &current;) {
     if (current.take_preceding_pieces(*earlier)) {
       earlier = archives_.begin();
-    } else if (earlier->get_base().lsn >= current.get_base().lsn &&
-               (earlier->get_end().lsn <= current.get_synced_lsn() ||
-                (earlier->get_generation() < current.get_generation() &&
-                 current.get_memory_bytes() == 0))) {
+    } else if (supersedes_archive(*earlier)) {
       earlier->reset({});
       earlier = archives_.erase(earlier);
     } else {
@@ -47,10 +86,20 @@ void WitnessLog::join_archives() {
 
 void WitnessLog::add_stored_archives(std::vector<StoredWitnessPiece> pieces) {
   std::ranges::sort(pieces, std::greater(), [](const StoredWitnessPiece& piece) {
-    return std::pair(piece.header.last, piece.id);
+    return std::tuple(piece.header.last, !piece.header.is_increment, piece.id);
   });
   std::list<LogArchive> stored_archives;
+  DiscardWitnessPieces replaced_increments{partition_};
   for (const StoredWitnessPiece& piece : pieces) {
+    if (piece.header.is_increment &&
+        std::ranges::any_of(stored_archives, [&](const LogArchive& archive) {
+          return archive.get_generation() == piece.header.generation &&
+                 archive.contains(piece.header.base.lsn + 1) &&
+                 archive.contains(piece.header.last.lsn);
+        })) {
+      replaced_increments.ids.push_back(piece.id);
+      continue;
+    }
     const auto successor = std::ranges::find(stored_archives.rbegin(), stored_archives.rend(),
                                              piece.header.last, &LogArchive::get_base);
     if (successor != stored_archives.rend()) {
@@ -63,6 +112,7 @@ void WitnessLog::add_stored_archives(std::vector<StoredWitnessPiece> pieces) {
     }
   }
   archives_.splice(archives_.begin(), stored_archives);
+  context_.send_to_witness_store(replaced_increments);
 }
 
 std::optional<AckCoverage> WitnessLog::restore_pieces(StoredWitnessLog stored) {
@@ -74,39 +124,67 @@ std::optional<AckCoverage> WitnessLog::restore_pieces(StoredWitnessLog stored) {
     }
   }
   std::optional<AckCoverage> coverage;
+  ByteView tail_records = stored.tail_records;
   if (stored.tail) {
     const WitnessPieceHeader& header = stored.tail->header;
-    if (header.generation < generation && header.record_bytes > 0) {
-      stored.pieces.push_back(*stored.tail);
-    } else {
-      tail_ids_.insert(tail_ids_.begin(), stored.tail->id);
-    }
-    if (header.generation == generation && header.base >= commit) {
+    tail_ids_.insert(tail_ids_.begin(), stored.tail->id);
+    if (header.generation == generation && header.last.lsn == 0) {
+      // The log was empty, so its writer has acknowledged nothing. Any pieces of this generation
+      // belong to a log that an earlier view released, and their files had not been removed yet.
+      coverage = header.coverage;
+    } else if (header.generation == generation && header.base >= commit) {
       commit = header.base;
       coverage = header.coverage;
-    } else if (header.generation == generation && header.last.lsn == 0) {
-      // The log was empty, so its writer has acknowledged nothing. The pieces belong to a log that
-      // an earlier view released, and their files had not been removed yet.
-      coverage = header.coverage;
+    } else if (header.generation == generation && commit) {
+      // A later process that could not read the tail has followed the primary, and has archived
+      // some of the tail's records as committed. The log still ends with the tail.
+      if (const std::optional<ByteView> remainder = find_records_after(*commit, tail_records)) {
+        tail_records = *remainder;
+        coverage = header.coverage;
+      }
     }
   }
   add_stored_archives(std::move(stored.pieces));
-  if (is_started() || !commit) {
+  if (is_started()) {
     return std::nullopt;
+  }
+  if (!commit) {
+    return coverage;
   }
   recent_log_.start_witness_log(*commit);
   handle_restart();
   if (coverage) {
-    recent_log_.append_encoded(stored.tail_records);
+    recent_log_.append_encoded(tail_records);
+    // The stream of that later process may have started within the tail.
+    const WitnessPieceHeader& header = stored.tail.value().header;
+    prepend_piece({header.base, std::move(stored.tail_records), header.last.lsn});
   }
   return coverage;
 }
 
+void WitnessLog::restore_mirrored_tail(const MirroredTail& tail) {
+  const LogPosition base = tail.piece.base;
+  if (!is_started() || (base.lsn > get_commit_lsn() && !recent_log_.get_buffer().contains(base))) {
+    archive_records(0);
+    recent_log_.start_witness_log(base);
+    handle_restart();
+  }
+  recent_log_.merge_piece(tail.piece, tail.commit_lsn);
+}
+
+void WitnessLog::update_mirror(ReplicaMirror& mirror) const {
+  if (!is_started()) {
+    return mirror.record_end(partition_, std::nullopt);
+  }
+  mirror.record_log(partition_, recent_log_.get_buffer(),
+                    get_archive().find_synced_end(/*includes_backfill=*/false).lsn,
+                    get_commit_lsn(), /*is_witness=*/true);
+}
+
 void WitnessLog::start_generation() {
-  // The witness may not have learned that the restart epoch is committed.
-  recent_log_.advance_commit(get_tail().lsn);
   archive_records(0);
   recent_log_ = {};
+  closes_ = {};
   pending_coverage_.reset();
   if (get_archive().get_total_bytes() == 0) {
     archives_.pop_back();
@@ -180,27 +258,26 @@ Lsn WitnessLog::find_common_lsn(const LogSummary& summary) const {
   return recent_log_.get_buffer().find_common_prefix(summary).value_or(archived_lsn);
 }
 
-bool WitnessLog::is_readable(const LogArchive& archive, Lsn lsn, ReadDirection direction) const {
-  return archive.contains(lsn) && (direction == ReadDirection::kBackward ||
-                                   archive.get_generation() == get_archive().get_generation());
+std::optional<Epoch> WitnessLog::find_restart_epoch(const LogArchive& archive) const {
+  const std::vector<Epoch>& epochs = context_.view.restart_epochs;
+  return archive.get_generation() <= epochs.size()
+             ? std::optional(epochs[archive.get_generation() - 1])
+             : std::nullopt;
 }
 
-bool WitnessLog::contains(Lsn lsn) const {
-  return (lsn > recent_log_.get_buffer().get_base().lsn && lsn <= get_tail().lsn) ||
-         std::ranges::any_of(archives_, [&](const LogArchive& archive) {
-           return is_readable(archive, lsn, ReadDirection::kForward);
-         });
+bool WitnessLog::has_surviving_record(const LogArchive& archive, Lsn lsn,
+                                      Epoch closed_epoch) const {
+  const std::optional<Epoch> restart_epoch = find_restart_epoch(archive);
+  return archive.contains(lsn) &&
+         (!restart_epoch ||
+          (closed_epoch < restart_epoch && archive.get_min_restart_epoch(lsn) <= restart_epoch &&
+           !may_have_discarded_history(context_.view, archive.get_generation())));
 }
 
-LogArchive* WitnessLog::find_archive(std::uint32_t generation, Lsn lsn) {
-  LogArchive* best = nullptr;
-  for (LogArchive& archive : archives_) {
-    if (archive.get_generation() == generation && archive.contains(lsn) &&
-        (best == nullptr || archive.get_end() > best->get_end())) {
-      best = &archive;
-    }
-  }
-  return best;
+const LogArchive* WitnessLog::find_forward_source(Lsn lsn, Epoch closed_epoch) const {
+  return is_recent(lsn) ? nullptr : find_newest_archive(archives_, [&](const LogArchive& archive) {
+    return has_surviving_record(archive, lsn, closed_epoch);
+  });
 }
 
 bool WitnessLog::has_pending_read(NodeId reader) const {
@@ -213,22 +290,50 @@ bool WitnessLog::has_bad_disk(TimePoint now) const {
                              [&](const LogArchive& archive) { return archive.has_bad_disk(now); });
 }
 
-void WitnessLog::read_piece(Lsn lsn, ReadDirection direction, NodeId reader,
-                            PieceCallback callback) {
-  const LogBuffer& buffer = recent_log_.get_buffer();
-  const auto archive = std::ranges::max_element(archives_, {}, [&](const LogArchive& candidate) {
-    return std::tuple(is_readable(candidate, lsn, direction), candidate.get_generation(),
-                      candidate.get_end());
-  });
-  const bool is_recent = lsn > buffer.get_base().lsn && lsn <= get_tail().lsn;
-  if (!is_recent && is_readable(*archive, lsn, direction)) {
+void WitnessLog::read_backward(Lsn lsn, NodeId reader, PieceCallback callback) {
+  LogArchive* archive = find_newest_archive(
+      archives_, [&](const LogArchive& candidate) { return candidate.contains(lsn); });
+  if (archive != nullptr && !is_recent(lsn)) {
     archive->read_piece(lsn, reader, std::move(callback));
   } else {
-    callback(buffer.copy_piece(lsn, direction, context_.settings.copy_piece_bytes));
+    callback(recent_log_.get_buffer().copy_piece(lsn, ReadDirection::kBackward,
+                                                 context_.settings.copy_piece_bytes));
+  }
+}
+
+void WitnessLog::read_forward(Lsn lsn, Epoch closed_epoch, NodeId reader, PieceCallback callback) {
+  LogArchive* archive = find_newest_archive(archives_, [&](const LogArchive& candidate) {
+    return has_surviving_record(candidate, lsn, closed_epoch);
+  });
+  if (archive == nullptr || is_recent(lsn)) {
+    callback(recent_log_.get_buffer().copy_piece(lsn, ReadDirection::kForward,
+                                                 context_.settings.copy_piece_bytes));
+  } else if (const std::optional<Epoch> restart_epoch = find_restart_epoch(*archive)) {
+    archive->read_piece(lsn, reader, [restart_epoch, callback](LogPiece piece) {
+      truncate_after_close(*restart_epoch, piece);
+      callback(piece);
+    });
+  } else {
+    archive->read_piece(lsn, reader, std::move(callback));
+  }
+}
+
+void WitnessLog::discount_pause(TimePoint now) {
+  const TimePoint last_time = std::min(std::exchange(last_call_time_, now), now);
+  const Duration pause = now - last_time - get_max_counted_interval();
+  if (pause <= Duration{}) {
+    return;
+  }
+  closes_.postpone_deadlines(pause);
+  for (LogArchive& archive : archives_) {
+    if (archive.is_timing_write(last_time)) {
+      archive.postpone_stall(pause);
+    }
   }
 }
 
 void WitnessLog::handle_disk_message(const Message& message, TimePoint now) {
+  discount_pause(now);
   dispatch_message<WitnessPieceWritten>(message, [&](const WitnessPieceWritten& written) {
     if (is_writing_tail_ && written.id == tail_ids_.back()) {
       is_writing_tail_ = false;
@@ -261,21 +366,37 @@ std::uint64_t WitnessLog::count_unwritten_bytes() const {
   return byte_count;
 }
 
+void WitnessLog::write_close_records(TimePoint now) {
+  const LogBuffer& buffer = recent_log_.get_buffer();
+  // A slower disk would leave too little of max_durable_lag for the disks of the replicas.
+  const Duration timeout = context_.actor.config.durability.disk_timeout / 2;
+  closes_.scan_records(buffer, get_commit_lsn(), now + timeout);
+  LogArchive& archive = archives_.back();
+  const Lsn written_lsn = archive.get_increment_end().lsn;
+  if (closes_.get_last_close_lsn() > written_lsn && archive.can_append_increment(now)) {
+    archive.append_increment(
+        buffer.copy_records(written_lsn, get_commit_lsn(), std::numeric_limits<std::size_t>::max()),
+        buffer.get_position(get_commit_lsn()));
+  }
+}
+
 TimePoint WitnessLog::poll(TimePoint now) {
+  discount_pause(now);
   join_archives();
-  // Records that reach the disk early keep a TailMirror small.
-  archive_records((context_.shared_memory != nullptr ? 0 : context_.get_retained_bytes()) +
-                  context_.settings.copy_piece_bytes);
+  archive_records(get_archive().needs_piece() ? 0 : context_.settings.copy_piece_bytes);
+  write_close_records(now);
   recent_log_.trim(context_.get_retained_bytes(), get_archive().get_end().lsn);
   if (pending_coverage_ && get_archive().get_synced_lsn() >= pending_tail_base_) {
     send_tail(*pending_coverage_);
     pending_coverage_.reset();
   }
   TimePoint deadline = kNever;
+  bool is_timing_disk = closes_.get_deadline() != kNever;
   for (LogArchive& archive : archives_) {
     deadline = std::min(deadline, archive.poll(now));
+    is_timing_disk |= archive.is_timing_write(now);
   }
-  return deadline;
+  return is_timing_disk ? std::min(deadline, now + get_max_counted_interval() / 2) : deadline;
 }
 
 }  // namespace tessdb

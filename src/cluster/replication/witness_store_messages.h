@@ -13,9 +13,10 @@ using WitnessPieceId = std::uint64_t;
 inline constexpr WitnessPieceId kMaxWorkerPieceId = WitnessPieceId{1} << 63;
 
 // For each archive. It bounds the queue of a stalled disk.
-inline constexpr std::size_t kMaxWritingPieceCount = 16;
+inline constexpr std::size_t kMaxWritingPieceCount = 32;
 
 inline constexpr Term kLastTerm{std::numeric_limits<decltype(Term::value)>::max()};
+inline constexpr Epoch kLastEpoch{std::numeric_limits<decltype(Epoch::generation)>::max(), 0};
 
 // States that a log has every record that the process `incarnation` has acknowledged in the terms
 // up to `last_term`.
@@ -39,10 +40,14 @@ struct WitnessPieceHeader {
   // The highest value so far applies, because a node that restores its data underestimates it.
   std::uint64_t max_group_bytes = 0;
   Lsn common_durable_lsn = 0;  // See ReplicaProgress.
-  // The witness lane sets the remaining fields.
+  // The witness lane sets the next three fields.
   std::int64_t sequence = 0;  // Orders the pieces of one term by age.
   std::uint64_t record_bytes = 0;
   std::uint64_t synced_offset = 0;  // The file was synced up to here.
+  // A recovery that ends `generation` before this epoch may discard records that precede the close
+  // record of its restart epoch. See find_min_restart_epoch.
+  Epoch min_restart_epoch;
+  bool is_increment = false;  // A later piece replaces it. See LogArchive.
 };
 
 // Answered with WitnessPieceWritten, after a sync.
@@ -84,7 +89,7 @@ struct DiscardWitnessPieces {
   std::vector<WitnessPieceId> ids;
 };
 
-// To all workers: the lane has discarded the oldest piece of a group that exceeded its size limit.
+// To all workers: the lane has discarded the oldest piece of a group, because of a size limit.
 struct WitnessPieceEvicted {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 37);
   PartitionId partition;
@@ -118,13 +123,6 @@ struct WitnessFilesRead {
 struct RaiseWitnessLogLimit {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 41);
   std::uint64_t max_group_bytes = 0;
-};
-
-// Control to workers, before a clean exit. A worker stops acknowledging as a witness, and returns
-// the message when its witness logs are on disk.
-struct CloseWitnessLogs {
-  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 40);
-  bool ends_generation = false;  // The cluster stops, and must start with a recovery.
 };
 
 }  // namespace tessdb

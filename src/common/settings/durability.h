@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/buffer.h"
+#include "common/settings/zero_allowed.h"
 #include "common/time.h"
 
 namespace tessdb {
@@ -25,6 +26,8 @@ struct DurabilitySettings {
   std::size_t disk_io_bytes = 1 * kMiB;
   std::size_t disk_backlog_bytes = 32 * kMiB;
   std::size_t restore_window_bytes = 4 * kMiB;
+  std::size_t max_retained_log_bytes = 8 * kGiB;
+  std::size_t max_mirror_bytes = 64 * kMiB;
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
@@ -44,13 +47,14 @@ struct DurabilitySettings {
     visit(
         "worker_compression_bytes", worker_compression_bytes,
         "Records that a worker compresses without serving requests; the log thread does the rest");
-    visit("log_batch_bytes", log_batch_bytes, "Redo log data written with one sync, at most");
+    visit("log_batch_bytes", log_batch_bytes,
+          "Redo log data that starts a sync; one sync writes at most this much for each worker");
     visit("checkpoint_interval", checkpoint_interval,
           "Time between the checkpoints of a partition that takes writes");
     visit("checkpoint_max_duration", checkpoint_max_duration,
           "Time for the checkpoints of all partitions above which a large node raises its rate");
     visit("checkpoint_log_bytes", checkpoint_log_bytes,
-          "Redo log growth, beyond an eighth of the node's data, that starts a checkpoint early");
+          "Half of the redo log that a node keeps beyond about the size of its data");
     visit("checkpoint_piece_bytes", checkpoint_piece_bytes,
           "Checkpoint data that a worker reads without serving requests");
     visit("checkpoint_bytes_per_second", checkpoint_bytes_per_second,
@@ -62,6 +66,12 @@ struct DurabilitySettings {
           "Unwritten data of a partition above which its copy or checkpoint pauses");
     visit("restore_window_bytes", restore_window_bytes,
           "Data of a partition that is read ahead of the worker during a restore");
+    visit("max_retained_log_bytes", max_retained_log_bytes,
+          "Redo log of a node up to which it keeps what a standby or a subscription needs");
+    visit(
+        "max_mirror_bytes", max_mirror_bytes,
+        "Log of a worker that is not durable, and that /dev/shm keeps through a crash; 0 for none",
+        ZeroAllowed::kYes);
   }
 };
 

@@ -22,23 +22,12 @@ struct MembershipSettings {
   Duration exclusion_timeout = 400ms;
   Duration slow_node_delay = 2ms;
   Duration slow_node_timeout = 3s;
+  std::uint32_t min_packet_loss_permille = 2;
   Duration flap_window = 2s;
   Duration max_readmission_delay = 10s;
   Duration control_timeout = 400ms;
   Duration recovery_delay = 2s;
   Duration command_timeout = 20s;
-
-  // Keys that release 0.1.0 accepted, each with what replaces it.
-  static constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kRemovedKeys = {{
-      {"use_witnesses", "a group with an absent replica always has witnesses"},
-      {"suspension_timeout", "a suspension has no time limit"},
-      {"worker_heartbeat_interval", "it is 10 ms"},
-      {"control_heartbeat_interval", "it is 100 ms"},
-      {"proposal_timeout", "it is 100 ms"},
-      {"suspicion_jitter_factor", "it is 4"},
-      {"max_suspicion_timeout", "it is 2.5 times min_suspicion_timeout"},
-      {"quorum_timeout", "it is 2.5 times control_timeout"},
-  }};
 
   // Returns the bound up to which jitter raises the suspicion timeout. Longer gaps are pauses.
   [[nodiscard]] Duration get_max_suspicion_timeout() const { return min_suspicion_timeout * 5 / 2; }
@@ -57,8 +46,10 @@ struct MembershipSettings {
     visit("exclusion_timeout", exclusion_timeout,
           "Silence after which a last replica is replaced, or a replica without witnesses failed");
     visit("slow_node_delay", slow_node_delay,
-          "Mean acknowledgement and scheduling delay below which a replica never counts as slow");
+          "Acknowledgement, scheduling or link delay below which a node never counts as slow");
     visit("slow_node_timeout", slow_node_timeout, "Time after which a slow replica is suspended");
+    visit("min_packet_loss_permille", min_packet_loss_permille,
+          "Share of lost heartbeats below which no node is suspended for it; 1000 suspends none");
     visit("flap_window", flap_window,
           "A node that leaves the view this soon after its admission is readmitted with backoff");
     visit("max_readmission_delay", max_readmission_delay,

@@ -12,19 +12,22 @@ namespace tessdb {
 // The [network] table of the configuration file. Limits apply to each thread.
 struct NetworkSettings {
   std::string listen_address;
+  std::string other_site_addresses;
   Duration connect_timeout = 250ms;
   Duration handshake_timeout = 5s;
   Duration reconnect_interval = 20ms;
   Duration send_timeout = 30s;
   Duration deferred_flush_delay = 10ms;
   Duration max_flush_interval = 50ms;
-  std::uint32_t min_flush_rate = 1000;
+  std::uint32_t min_flush_rate = 5000;
+  std::uint32_t congested_flush_rate = 2000;
   Duration busy_poll_duration = 300us;
   // 100us saves half of the CPU time at 10,000 tx/s for each worker. It is off because it adds
   // latency, and clients that wait for each answer lose up to 40% of their throughput. Use it where
   // cores are shared. See journal/idle_polling.md.
   Duration batch_interval = 0us;
   bool use_io_uring = true;
+  bool share_connections = true;
   std::uint32_t max_client_connections = 8192;
   std::uint32_t max_unauthenticated_connections = 2048;
   std::size_t client_send_buffer_bytes = 4 * kMiB;
@@ -36,6 +39,8 @@ struct NetworkSettings {
   void visit_fields(Visitor&& visit) {
     visit("listen_address", listen_address,
           "Local address of the listeners, such as 0.0.0.0; empty means the process's host");
+    visit("other_site_addresses", other_site_addresses,
+          "HOST:PORT of some nodes at the other site, with commas, for clients that start later");
     visit("connect_timeout", connect_timeout,
           "Time after which an unanswered TCP connection attempt fails");
     visit("handshake_timeout", handshake_timeout, "Time within which a peer must authenticate");
@@ -51,6 +56,9 @@ struct NetworkSettings {
           ZeroAllowed::kYes);
     visit("min_flush_rate", min_flush_rate,
           "Writes per second below which a worker paces no further");
+    visit("congested_flush_rate", congested_flush_rate,
+          "Paced writes per second of a node whose packets queue at its host; 0 sets no limit",
+          ZeroAllowed::kYes);
     visit("busy_poll_duration", busy_poll_duration,
           "Longest time for which a busy worker polls for input; 0 disables polling",
           ZeroAllowed::kYes);
@@ -59,6 +67,8 @@ struct NetworkSettings {
           "once",
           ZeroAllowed::kYes);
     visit("use_io_uring", use_io_uring, "Batches socket calls if io_uring is available");
+    visit("share_connections", share_connections,
+          "Uses one connection to each node with several workers, instead of one to each worker");
     visit("max_client_connections", max_client_connections,
           "Authenticated client connections above which new ones are rejected");
     visit("max_unauthenticated_connections", max_unauthenticated_connections,

@@ -20,6 +20,10 @@ struct ReplicationSettings {
   Duration copy_latency_budget = 1ms;
   std::size_t min_copy_bytes_per_second = 128 * kMiB;
   std::size_t max_copy_bytes_per_second = 4 * kGiB;
+  Duration guard_interval_per_node = 12us;
+  Duration rare_write_gap_per_node = 200us;
+  std::size_t max_direct_guard_groups = 3;
+  std::size_t max_guard_section_nodes = 64;
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
@@ -49,6 +53,14 @@ struct ReplicationSettings {
           "Lowest rate of all copies of a node in a rejoin; moves may fall to a third of it");
     visit("max_copy_bytes_per_second", max_copy_bytes_per_second,
           "Highest rate of all copies of a node; it takes precedence over the minimum");
+    visit("guard_interval_per_node", guard_interval_per_node,
+          "Shortest time between two rounds of the write guard, for each node that a round probes");
+    visit("rare_write_gap_per_node", rare_write_gap_per_node,
+          "Time without a write, for each node, after which a worker probes the groups itself");
+    visit("max_direct_guard_groups", max_direct_guard_groups,
+          "Number of groups up to which each worker probes the others itself, without collectors");
+    visit("max_guard_section_nodes", max_guard_section_nodes,
+          "Number of nodes above which the groups form sections with their own collectors");
   }
 };
 

@@ -37,13 +37,7 @@ struct TransactionSettings {
   std::size_t scan_memory_bytes = 256 * kMiB;
   Duration scan_idle_timeout = 60s;
 
-  Duration row_expiry_interval = 1s;
-
-  // Keys that release 0.2.0 accepted, each with what replaces it.
-  static constexpr std::array<std::pair<std::string_view, std::string_view>, 2> kRemovedKeys = {{
-      {"attempt_timeout", "a slow attempt is not restarted"},
-      {"resolve_interval", "it is half of stall_timeout"},
-  }};
+  Duration row_expiry_interval = 250ms;
 
   // Calls visit(key, field, description) for each setting.
   template <typename Visitor>
@@ -86,7 +80,7 @@ struct TransactionSettings {
     visit("scan_memory_bytes", scan_memory_bytes,
           "Before-images of one table in one partition above which its scan fails");
     visit("scan_idle_timeout", scan_idle_timeout, "Time without a request after which a scan ends");
-    visit("row_expiry_interval", row_expiry_interval, "Pause between searches for expired rows");
+    visit("row_expiry_interval", row_expiry_interval, "Time between searches for expired rows");
   }
 };
 

@@ -2,8 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "engine/partition/state_records.h"
-#include "engine/storage/write_set.h"
+#include "engine/records/state_records.h"
+#include "engine/records/write_set.h"
 #include "protocol/encoded_sequence.h"
 
 namespace tessdb {

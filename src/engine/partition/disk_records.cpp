@@ -8,7 +8,7 @@
 #include "common/errors.h"
 #include "common/prefetch.h"
 #include "engine/partition/partition_state.h"
-#include "engine/partition/record_dispatch.h"
+#include "engine/records/record_dispatch.h"
 
 namespace tessdb {
 namespace {
@@ -86,10 +86,14 @@ class RecordTrimmer {
 
 }  // namespace
 
-ByteView PartitionState::trim_disk_records(ByteView records, Buffer& storage) const {
+bool PartitionState::awaits_trimming(Lsn first_lsn, Lsn last_lsn) const {
+  return decisions_.contains_any_record(first_lsn, last_lsn) ||
+         prepares_.contains_any_record(first_lsn, last_lsn);
+}
+
+void PartitionState::trim_disk_records(ByteView records, Buffer& output) const {
   constexpr std::size_t kPrefetchDistance = 2 * kKiB;
   constexpr std::size_t kPrefetchSize = kKiB;
-  storage.clear();
   ByteView unprefetched = records;
   while (const std::optional<LogRecord> record = consume_log_record(records)) {
     // The records have left the processor's cache, and each one's address depends on the last.
@@ -99,12 +103,11 @@ ByteView PartitionState::trim_disk_records(ByteView records, Buffer& storage) co
       prefetch_memory(records.data() + lead, records.size() - lead - unprefetched.size());
     }
     const bool is_valid = dispatch_record(*record, [&](auto& payload) {
-      RecordTrimmer(*this, *record, storage).trim_payload(payload);
+      RecordTrimmer(*this, *record, output).trim_payload(payload);
       return true;
     });
     TESSDB_CHECK(is_valid, "the record at LSN {} was not applied", record->position.lsn);
   }
-  return storage.get_view();
 }
 
 }  // namespace tessdb

@@ -95,6 +95,17 @@ bool OpenRecordQueue::contains_record(Lsn lsn) const {
   return index < entries_.size() && entries_[index].end_lsn > released_lsn_;
 }
 
+bool OpenRecordQueue::contains_any_record(Lsn first_lsn, Lsn last_lsn) const {
+  std::size_t index =
+      std::lower_bound(lsns_.begin() + head_, lsns_.end(), first_lsn) - lsns_.begin();
+  for (; index < lsns_.size() && lsns_[index] <= last_lsn; ++index) {
+    if (entries_[index].end_lsn > released_lsn_) {
+      return true;
+    }
+  }
+  return false;
+}
+
 const OpenRecordQueue::Entry& OpenRecordQueue::get_entry(Lsn lsn) const {
   const std::size_t index = find_index(lsn);
   TESSDB_CHECK(index < entries_.size(), "no record is stored for LSN {}", lsn);

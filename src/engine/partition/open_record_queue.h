@@ -68,6 +68,7 @@ class OpenRecordQueue {
 
   // Returns true if the record at `lsn` is open, or has ended but is not released.
   [[nodiscard]] bool contains_record(Lsn lsn) const;
+  [[nodiscard]] bool contains_any_record(Lsn first_lsn, Lsn last_lsn) const;
   // Precondition: contains_record(lsn). Entries and contents are valid until a record is added or
   // released.
   [[nodiscard]] const Entry& get_entry(Lsn lsn) const;

@@ -61,6 +61,8 @@ TEST(OpenRecordQueueTest, OneOldRecordDoesNotRetainTheLaterOnes) {
     ASSERT_FALSE(queue.contains_record(lsn));
   }
   EXPECT_TRUE(queue.contains_record(1));
+  EXPECT_TRUE(queue.contains_any_record(1, 2000));
+  EXPECT_FALSE(queue.contains_any_record(2, 2000));
 }
 
 }  // namespace

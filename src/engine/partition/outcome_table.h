@@ -5,7 +5,7 @@
 #include "engine/partition/retained_replies.h"
 #include "engine/partition/sequence_outcomes.h"
 #include "engine/partition/session_archive.h"
-#include "engine/partition/state_records.h"
+#include "engine/records/state_records.h"
 
 namespace tessdb {
 

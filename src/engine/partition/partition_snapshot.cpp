@@ -19,10 +19,18 @@ Result<SealedPieceRecord> decode_sealed_piece(ByteView encoded) {
                     encoded.size());
 }
 
+Result<SliceRecord> decode_slice(ByteView encoded) {
+  if (const std::optional<SliceRecord> record = decode<SliceRecord>(encoded)) {
+    return *record;
+  }
+  return make_error(ErrorCode::kCorruption, "malformed slice of {} bytes", encoded.size());
+}
+
 class PartitionSnapshotCursor final : public SnapshotCursor {
  public:
   PartitionSnapshotCursor(const PartitionState& state, Buffer header)
       : sealed_logs_(state.get_sealed_logs()),
+        slices_(state.get_slices().get_slices()),
         outcomes_(state.get_outcomes()),
         header_(std::move(header)),
         rows_(state.get_store()) {}
@@ -33,7 +41,7 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
       header_ = Buffer();
       return true;
     }
-    if (read_sealed_piece(output)) {
+    if (read_sealed_piece(output) || read_slice(output)) {
       return true;
     }
     if (next_session_) {
@@ -64,10 +72,25 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
     return true;
   }
 
+  bool read_slice(Buffer& output) {
+    const auto slice = last_slice_key_ ? slices_.upper_bound(*last_slice_key_) : slices_.end();
+    if (slice == slices_.end()) {
+      last_slice_key_.reset();
+      return false;
+    }
+    const auto& [key, stored] = *slice;
+    last_slice_key_ = key;
+    encode(output, PieceKind::kSlice,
+           SliceRecord{key.first, key.second, stored.reserved_bytes, {stored.contents}});
+    return true;
+  }
+
   const SealedLogTable& sealed_logs_;
+  const SliceTable::SliceMap& slices_;
   const OutcomeTable& outcomes_;
   Buffer header_;  // Empty once it is read.
   std::optional<SealedLogTable::Key> last_sealed_key_ = SealedLogTable::Key();
+  std::optional<SliceTable::Key> last_slice_key_ = SliceTable::Key();
   std::optional<SessionId> next_session_ = SessionId();
   RowSnapshotCursor rows_;
 };
@@ -96,6 +119,11 @@ Status PartitionState::install_piece(ByteView piece) {
       sealed_logs_.add_piece(record);
       return {};
     }
+    case PieceKind::kSlice: {
+      TESSDB_ASSIGN_OR_RETURN(record, decode_slice(decoder.get_remainder()));
+      slices_.add_slice(record, store_.get_memory());
+      return {};
+    }
   }
   return make_unknown_kind_error(kind);
 }
@@ -112,6 +140,8 @@ Status PartitionState::verify_piece(ByteView piece) const {
       return store_.verify_piece(decoder.get_remainder());
     case PieceKind::kSealedPiece:
       return decode_sealed_piece(decoder.get_remainder()).get_status();
+    case PieceKind::kSlice:
+      return decode_slice(decoder.get_remainder()).get_status();
   }
   return make_unknown_kind_error(kind);
 }

@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/errors.h"
-#include "engine/partition/record_dispatch.h"
+#include "engine/records/record_dispatch.h"
 #include "engine/storage/row_memory.h"
 #include "engine/storage/row_prefetcher.h"
 #include "protocol/epoch_numbers.h"
@@ -24,8 +24,8 @@ ByteView get_write_set(const auto& /*record*/) { return {}; }
 // Another replica's disk may lack a forgotten decision, so this one must forget it too.
 template <typename Payload>
 constexpr bool kAppliesInLostEpoch =
-    std::is_same_v<Payload, EpochAdvanceRecord> || std::is_same_v<Payload, ForgetDecisionsRecord> ||
-    std::is_same_v<Payload, ForgetAttemptsRecord>;
+    std::is_same_v<Payload, EpochAdvanceRecord> || std::is_same_v<Payload, EpochCloseRecord> ||
+    std::is_same_v<Payload, ForgetDecisionsRecord> || std::is_same_v<Payload, ForgetAttemptsRecord>;
 
 Status make_invalid_record_error(const LogRecord& record) {
   return make_error(ErrorCode::kCorruption, "invalid record of type {} at LSN {}",
@@ -137,6 +137,16 @@ void PartitionState::revoke_records() {
   store_.release_dropped_tables();
 }
 
+bool PartitionState::has_unfinished_transaction(ByteView records) const {
+  while (const std::optional<LogRecord> record = consume_log_record(records)) {
+    if (record->type == OutcomeRecord::kType || record->type == PrepareRecord::kType ||
+        record->type == DecisionRecord::kType) {
+      return true;
+    }
+  }
+  return !prepares_.empty();
+}
+
 Status PartitionState::replay_record(const LogRecord& record,
                                      const std::vector<Epoch>& restart_epochs) {
   const bool is_in_lost_epoch = is_epoch_lost(restart_epochs, epoch_);
@@ -177,6 +187,7 @@ void PartitionState::clear() {
   decisions_ = {};
   prepare_table_ = {};
   sealed_logs_ = {};
+  slices_ = {};
   outages_.clear();
   epoch_intervals_.clear();
   replayed_advance_position_.reset();
@@ -389,6 +400,24 @@ bool PartitionState::apply_change(const DropSealedLogRecord& record) {
   return true;
 }
 
+bool PartitionState::apply_change(const SliceRecord& record) {
+  slices_.add_slice(record, store_.get_memory());
+  add_undo_action([this, key = SliceTable::Key(record.owner, record.index)] {
+    slices_.remove_slice(key, store_.get_memory());
+  });
+  return true;
+}
+
+bool PartitionState::apply_change(const DropSliceRecord& record) {
+  if (auto slice = slices_.remove_slice({record.owner, record.index}, store_.get_memory())) {
+    add_undo_action([this, record, removed = *std::move(slice)] {
+      slices_.add_slice({record.owner, record.index, removed.reserved_bytes, {removed.contents}},
+                        store_.get_memory());
+    });
+  }
+  return true;
+}
+
 bool PartitionState::set_epoch(Epoch& field, Epoch epoch) {
   add_undo_action([&field, previous = field] { field = previous; });
   field = epoch;
@@ -404,6 +433,9 @@ bool PartitionState::apply_effects(const Effects& effects, Epoch commit_epoch) {
 bool PartitionState::apply_write_set(ByteView write_set, Epoch commit_epoch) {
   if (write_observer_ != nullptr) {
     write_observer_->observe_write(write_set, commit_epoch);
+  }
+  if (slice_locks_ != nullptr) [[unlikely]] {
+    slice_locks_->observe_write(write_set);
   }
   DigestCursor* digest_cursor = digest_ ? digest_->cursor.get() : nullptr;
   if (digest_cursor != nullptr) {
@@ -442,6 +474,9 @@ bool PartitionState::apply_change(const DigestRecord& /*record*/) {
   write_header(metadata, true);
   outcomes_.write_summary(metadata);
   encode(metadata, sealed_logs_.list_logs(), sealed_logs_.get_bytes());
+  for (const auto& [key, slice] : slices_.get_slices()) {
+    encode(metadata, key.first, key.second, slice.contents.size());
+  }
   digest_ = DigestJob{position_.lsn,
                       {.metadata_hash = hash_partition_key(metadata.get_view())},
                       std::make_unique<DigestCursor>(store_)};

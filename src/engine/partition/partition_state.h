@@ -8,6 +8,7 @@
 #include "engine/partition/prepare_table.h"
 #include "engine/partition/replicated_state.h"
 #include "engine/partition/sealed_log_table.h"
+#include "engine/partition/slice_table.h"
 #include "engine/partition/undo_log.h"
 #include "engine/storage/row_cursors.h"
 #include "engine/storage/row_store.h"
@@ -20,6 +21,22 @@ class WriteObserver {
   virtual ~WriteObserver() = default;
   virtual void observe_write(ByteView write_set, Epoch commit_epoch) = 0;
   virtual void observe_catalog_change(const Catalog& next, Epoch commit_epoch) = 0;
+};
+
+// A primary's index of the locks in the slices. It ignores those of `owner`. A conflict is a key
+// for which to wait in LockWaiters.
+class SliceLockIndex {
+ public:
+  virtual ~SliceLockIndex() = default;
+  // `open_writes` are encoded OpenWrites.
+  [[nodiscard]] virtual std::optional<std::uint64_t> find_write_conflict(
+      ByteView write_set, ByteView open_writes, SliceOwner owner) const = 0;
+  // With `will_write`, the reader also waits for writes that have not prepared.
+  [[nodiscard]] virtual std::optional<std::uint64_t> find_read_conflict(const RowRead& read,
+                                                                        SliceOwner owner,
+                                                                        bool will_write) const = 0;
+  // Sees each write set before it is applied.
+  virtual void observe_write(ByteView write_set) = 0;
 };
 
 // Everything that the replicas of a partition agree on. Only log records and snapshot pieces change
@@ -36,18 +53,20 @@ class PartitionState final : public ReplicatedState {
   void confirm_records(Lsn commit_lsn) override;
   void revoke_records() override;
   Status replay_record(const LogRecord& record, const std::vector<Epoch>& restart_epochs) override;
-  [[nodiscard]] ByteView trim_disk_records(ByteView records, Buffer& storage) const override;
+  void trim_disk_records(ByteView records, Buffer& output) const override;
+  [[nodiscard]] bool awaits_trimming(Lsn first_lsn, Lsn last_lsn) const override;
   std::unique_ptr<SnapshotCursor> start_snapshot() override;
   Status install_piece(ByteView piece) override;
   Status verify_piece(ByteView piece) const override;
   void clear() override;
   // After a replay it may be a lost epoch, until the next generation's first advance.
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
+  [[nodiscard]] Epoch get_closed_epoch() const override { return closed_epoch_; }
+  [[nodiscard]] bool has_unfinished_transaction(ByteView records) const override;
   [[nodiscard]] std::uint64_t estimate_snapshot_bytes() const override;
 
   // Returns the position of the last record that was applied, even if it was revoked since.
   [[nodiscard]] LogPosition get_last_position() const { return position_; }
-  [[nodiscard]] Epoch get_closed_epoch() const { return closed_epoch_; }
   [[nodiscard]] const RowStore& get_store() const { return store_; }
   [[nodiscard]] const Catalog& get_catalog() const { return store_.get_catalog(); }
   // The contents are PrepareViews and OpenDecisions.
@@ -59,6 +78,7 @@ class PartitionState final : public ReplicatedState {
     return epoch_intervals_;
   }
   [[nodiscard]] const SealedLogTable& get_sealed_logs() const { return sealed_logs_; }
+  [[nodiscard]] const SliceTable& get_slices() const { return slices_; }
   void set_cluster_id(ClusterId cluster_id) { store_.set_cluster_id(cluster_id); }
 
   // The results of the next three functions are valid until the state changes.
@@ -76,6 +96,9 @@ class PartitionState final : public ReplicatedState {
   // Only a primary looks up prepares and locks, so the table is empty unless it is enabled.
   void set_prepare_table_enabled(bool is_enabled);
   [[nodiscard]] const PrepareTable& get_prepare_table() const { return prepare_table_; }
+  // Null unless this is a primary with sliced transactions.
+  void set_slice_locks(SliceLockIndex* locks) { slice_locks_ = locks; }
+  [[nodiscard]] const SliceLockIndex* get_slice_locks() const { return slice_locks_; }
   // A key counts once for each of its holders. Takes time linear in the number of prepares.
   [[nodiscard]] std::size_t count_locked_keys() const;
 
@@ -96,7 +119,8 @@ class PartitionState final : public ReplicatedState {
   bool run_background_step(std::size_t digest_bytes);
   // Returns what counts toward the memory limit beside the rows.
   [[nodiscard]] std::uint64_t get_metadata_bytes() const {
-    return prepares_.get_reserved_bytes() + outcomes_.get_archive_bytes();
+    return prepares_.get_reserved_bytes() + slices_.get_reserved_bytes() +
+           outcomes_.get_archive_bytes();
   }
   [[nodiscard]] std::uint64_t get_used_bytes() const {
     return store_.get_used_bytes() + sealed_logs_.get_bytes() + get_metadata_bytes();
@@ -140,6 +164,8 @@ class PartitionState final : public ReplicatedState {
   bool apply_change(const DigestRecord& record);
   bool apply_change(const SealedPieceRecord& record);
   bool apply_change(const DropSealedLogRecord& record);
+  bool apply_change(const SliceRecord& record);
+  bool apply_change(const DropSliceRecord& record);
   bool apply_outcome(const OutcomeRecord& record, Epoch commit_epoch);
   bool add_prepare(const PrepareView& record, ByteView payload, LogPosition position,
                    Epoch vote_epoch);
@@ -167,6 +193,7 @@ class PartitionState final : public ReplicatedState {
   std::vector<Outage> outages_;
   std::vector<EpochInterval> epoch_intervals_;
   SealedLogTable sealed_logs_;
+  SliceTable slices_;
   Epoch epoch_;
   Epoch closed_epoch_;
   std::optional<LogPosition> replayed_advance_position_;  // No write had this version.
@@ -186,6 +213,7 @@ class PartitionState final : public ReplicatedState {
   // until it is confirmed.
   Lsn unconfirmed_removal_lsn_ = 0;
   WriteObserver* write_observer_ = nullptr;
+  SliceLockIndex* slice_locks_ = nullptr;
   std::optional<DigestJob> digest_;
 };
 

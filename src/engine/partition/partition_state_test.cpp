@@ -243,7 +243,9 @@ TEST_P(RandomLogTest, TrimmedLogRestoresTheStateAtEachCloseAndTermStartAndAfterA
     if (close_count % 3 == 0) {
       backup.confirm_records(applied_count);  // The entry is written late.
     }
-    ByteView trimmed = backup.trim_disk_records(unwritten_records.get_view(), storage);
+    storage.clear();
+    backup.trim_disk_records(unwritten_records.get_view(), storage);
+    ByteView trimmed = storage.get_view();
     while (std::optional<LogRecord> record = consume_log_record(trimmed)) {
       record->position.lsn = ++replayed_count;
       ASSERT_TRUE(replica.replay_record(*record, {}).is_ok());
@@ -270,7 +272,8 @@ TEST(PartitionStateTest, DiskKeepsOnlyTheRepliesThatAreNotAcknowledged) {
   state.apply_records(records.get_view(), false);
   Buffer storage;
   PartitionState restored(2, kMiB);
-  restored.apply_records(state.trim_disk_records(records.get_view(), storage), false);
+  state.trim_disk_records(records.get_view(), storage);
+  restored.apply_records(storage.get_view(), false);
   const OutcomeTable& outcomes = restored.get_outcomes();
   EXPECT_EQ(outcomes.find_session(kSession)->count_outcomes(), 2);
   EXPECT_FALSE(outcomes.find_reply(kSession, 0));

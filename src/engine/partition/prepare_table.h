@@ -7,7 +7,7 @@
 #include <span>
 
 #include "common/object_pool.h"
-#include "engine/partition/state_records.h"
+#include "engine/records/state_records.h"
 #include "engine/storage/range_set.h"
 
 namespace tessdb {
@@ -21,9 +21,21 @@ struct PreparedRanges {
   const RangeSet set;
 };
 
+// No other prepare repeats a key in this way, whatever its request contains.
+inline LockList make_final_prepare_locks(SliceOwner owner) {
+  return {{owner, true}, {owner, false}};
+}
+
 // What lock conflicts need of an unresolved PrepareRecord. PartitionState::get_prepare_record has
 // the rest.
 struct Prepare {
+  // Returns 0 unless it is the final prepare of a sliced transaction.
+  [[nodiscard]] SliceOwner get_slice_owner() const {
+    return locks.size() == 2 && locks[0].key_hash == locks[1].key_hash && !locks[1].is_exclusive
+               ? locks[0].key_hash
+               : 0;
+  }
+
   PrepareId id;
   LogPosition position;
   std::unique_ptr<Prepare> next;  // The attempt's prepare with the next higher step index.

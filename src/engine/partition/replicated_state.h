@@ -47,11 +47,13 @@ class ReplicatedState {
   virtual Status replay_record(const LogRecord& record,
                                const std::vector<Epoch>& restart_epochs) = 0;
 
-  // Returns `records`, which are applied and committed, without content that no restore needs any
-  // more. An LSN may be replaced by 0, which compresses better. The result may point into
-  // `storage`.
-  [[nodiscard]] virtual ByteView trim_disk_records(ByteView records, Buffer& /*storage*/) const {
-    return records;
+  // Appends `records`, which are applied and committed, to `output`, without content that no
+  // restore needs any more. An LSN may be replaced by 0, which compresses better.
+  virtual void trim_disk_records(ByteView records, Buffer& output) const { output.append(records); }
+
+  // Returns true if later records may let trim_disk_records remove more of the given ones.
+  [[nodiscard]] virtual bool awaits_trimming(Lsn /*first_lsn*/, Lsn /*last_lsn*/) const {
+    return false;
   }
 
   // Captures the catalog, the epoch, prepared transactions and decisions for the first piece.
@@ -66,6 +68,10 @@ class ReplicatedState {
 
   // Returns an upper bound of the epochs of all applied transactions.
   [[nodiscard]] virtual Epoch get_epoch() const = 0;
+  // Returns the epoch of the last applied close record, even if a recovery has discarded it.
+  [[nodiscard]] virtual Epoch get_closed_epoch() const { return {}; }
+  // Returns true if a transaction is prepared, or has one of `records`, which are not applied.
+  [[nodiscard]] virtual bool has_unfinished_transaction(ByteView /*records*/) const { return true; }
   [[nodiscard]] virtual std::uint64_t estimate_snapshot_bytes() const = 0;
 };
 

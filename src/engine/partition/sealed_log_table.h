@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/partition/state_records.h"
+#include "engine/records/state_records.h"
 
 namespace tessdb {
 

@@ -1,13 +1,13 @@
 #pragma once
 
 // The snapshot format of PartitionState. A piece is a PieceKind and its content. One header comes
-// first, then the sealed logs, the sessions and the rows.
+// first, then the sealed logs, the slices, the sessions and the rows.
 
 #include "engine/partition/partition_state.h"
 
 namespace tessdb {
 
-enum class PieceKind : std::uint8_t { kHeader = 1, kSessions, kRows, kSealedPiece };
+enum class PieceKind : std::uint8_t { kHeader = 1, kSessions, kRows, kSealedPiece, kSlice };
 
 struct StoredPrepare {
   LogPosition position;

@@ -1,6 +1,5 @@
 #include "engine/program/bound_program.h"
 
-#include "engine/program/padded_keys.h"
 #include "engine/program/program_errors.h"
 #include "protocol/encoded_sequence.h"
 
@@ -152,9 +151,7 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
                       "the unique key hints are malformed; expected {}",
                       program_->unique_key_operations.size());
   }
-  is_dependent_ = program_->is_dependent || has_invalid_key ||
-                  (!has_one_key && exports_results()) ||
-                  (program_->matches_padded_keys && has_several_key_forms());
+  is_dependent_ = program_->is_dependent || has_invalid_key || (!has_one_key && exports_results());
   home_ = has_one_key ? routes[0].partition : choose_home(topology);
   partitions_.resize(1);
   partitions_[0] = home_;
@@ -213,18 +210,6 @@ void BoundProgram::bind_evaluator() {
   if (!std::exchange(is_evaluator_bound_, true)) {
     evaluator_.reset(&program_->expressions, get_parameters());
   }
-}
-
-// Each form may belong to another partition.
-bool BoundProgram::has_several_key_forms() {
-  bind_evaluator();
-  return std::ranges::any_of(program_->operations, [&](const CompiledOperation& operation) {
-    const bool has_several =
-        operation.matches_padded_keys &&
-        (!operation.dependencies.empty() || list_key_forms(operation, evaluator_).size() != 1);
-    evaluator_.clear_error();
-    return has_several;
-  });
 }
 
 bool BoundProgram::needs_partition(PartitionId partition) const {

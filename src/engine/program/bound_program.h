@@ -100,7 +100,6 @@ class BoundProgram {
 
   std::span<OperationRoute> resize_routes();
   void bind_evaluator();
-  bool has_several_key_forms();
   ByteView encode_routing_key(std::size_t operation_index);
   // Appends the routing key to `key`. Returns false unless it is a parameter of the right type.
   bool append_parameter_key(const RoutePlan& plan, Buffer& key) const;

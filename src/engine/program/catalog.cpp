@@ -7,6 +7,7 @@
 #include "engine/program/catalog_editor.h"
 #include "engine/program/computed_defaults.h"
 #include "engine/program/staged_table_name.h"
+#include "engine/program/subscription_table.h"
 #include "engine/program/weak_cache.h"
 #include "tessdb/limits.h"
 
@@ -99,6 +100,17 @@ Status check_restoring_tables(const CatalogChange& change, const Catalog& catalo
   return std::visit(check_change, change);
 }
 
+// A key that is built during the char migration would compare the stored text.
+Status check_migrated_table(const CatalogChange& change, const Catalog& next) {
+  const auto* index = std::get_if<CreateIndex>(&change);
+  const auto* key = std::get_if<AddUniqueKey>(&change);
+  if (index == nullptr && key == nullptr) {
+    return {};
+  }
+  TESSDB_ASSIGN_OR_RETURN(table, next.find_table(index != nullptr ? index->table : key->table));
+  return table->is_closed_for_migration ? make_migration_error(*table) : Status();
+}
+
 }  // namespace
 
 template <>
@@ -122,6 +134,11 @@ const Catalog::TableMap& Catalog::get_tables() const {
   return tables_ ? *tables_ : kNoTables;
 }
 
+const std::vector<SqlObject>& Catalog::get_sql_objects() const {
+  static const std::vector<SqlObject> kNoObjects;
+  return sql_objects_ ? *sql_objects_ : kNoObjects;
+}
+
 Result<const Table*> Catalog::find_table(std::string_view name) const {
   const auto entry = get_tables().find(name);
   if (entry == get_tables().end()) {
@@ -137,7 +154,8 @@ Result<const Table*> Catalog::resolve_table(std::string_view name) const {
   if (suffix == kSequencesSuffix && table->sequences != nullptr) {
     return table->sequences.get();
   }
-  if (suffix == (is_restoring ? kRestoringSuffix : "")) {
+  if (suffix == (is_restoring ? kRestoringSuffix : "") ||
+      (suffix == kRestoringSuffix && table->is_closed_for_migration)) {
     return table;
   }
   if (suffix.empty()) {
@@ -163,6 +181,8 @@ Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t
   TESSDB_RETURN_IF_ERROR(check_new_defaults(change));
   TESSDB_RETURN_IF_ERROR(check_restoring_tables(change, *this));
   TESSDB_RETURN_IF_ERROR(check_staged_sequences(change, *this));
+  TESSDB_RETURN_IF_ERROR(check_migrated_table(change, next));
+  TESSDB_RETURN_IF_ERROR(check_subscription_table(*this, next));
   if (const std::size_t size = encode_to_string(next).size();
       size > kMaxCatalogSize && size > encode_to_string(*this).size()) {
     return make_error(ErrorCode::kLimitExceeded,
@@ -186,7 +206,12 @@ Result<Catalog> Catalog::replay_change(const CatalogChange& change,
   TableMap tables = get_tables();
   TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next.next_table_id_, generation == 0));
   next.tables_ = std::make_shared<const TableMap>(std::move(tables));
-  next.update_fingerprint();
+  if (const auto* object_change = std::get_if<ChangeSqlObjects>(&change)) {
+    std::vector<SqlObject> objects = get_sql_objects();
+    TESSDB_RETURN_IF_ERROR(edit_sql_objects(*object_change, objects));
+    next.sql_objects_ = std::make_shared<const std::vector<SqlObject>>(std::move(objects));
+  }
+  next.update_derived_fields();
   return next;
 }
 
@@ -219,12 +244,15 @@ bool Catalog::must_be_durable_before(const Catalog& next) const {
          next.next_table_id_.value % kInterval < next_table_id_.value % kInterval;
 }
 
-void Catalog::update_fingerprint() {
+void Catalog::update_derived_fields() {
   Buffer hashed;
   encode(hashed, version_, next_table_id_, generation_, has_restored_data_);
+  needs_char_migration_ = false;
   for (const auto& [name, table] : get_tables()) {
     encode(hashed, table->encoding_hash);
+    needs_char_migration_ |= table->needs_char_migration();
   }
+  encode(hashed, get_sql_objects());
   fingerprint_ = version_.value == 0 ? 0 : std::hash<ByteView>()(hashed.get_view());
 }
 
@@ -237,11 +265,9 @@ SchemaVersion peek_catalog_version(ByteView encoded) {
 }
 
 void Codec<Catalog>::write(Buffer& output, const Catalog& catalog) {
-  BasicStoredCatalog<EncodedTable> stored{catalog.version_,
-                                          catalog.next_table_id_,
-                                          {},
-                                          catalog.generation_,
-                                          catalog.has_restored_data_};
+  BasicStoredCatalog<EncodedTable> stored{
+      catalog.version_,    catalog.next_table_id_,     {},
+      catalog.generation_, catalog.has_restored_data_, catalog.get_sql_objects()};
   for (const auto& [name, table] : catalog.get_tables()) {
     stored.tables.push_back({table->encoding});
   }
@@ -265,7 +291,10 @@ void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
   catalog.generation_ = stored.generation;
   catalog.has_restored_data_ = stored.has_restored_data;
   catalog.tables_ = std::make_shared<const Catalog::TableMap>(std::move(tables));
-  catalog.update_fingerprint();
+  catalog.sql_objects_ = stored.sql_objects.empty()
+                             ? nullptr
+                             : std::make_shared<const std::vector<SqlObject>>(stored.sql_objects);
+  catalog.update_derived_fields();
 }
 
 }  // namespace tessdb

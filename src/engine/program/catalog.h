@@ -11,7 +11,7 @@
 namespace tessdb {
 
 // A program names the hidden table of a table's sequences "TABLE.$sequences", and a table that is
-// being restored "TABLE.$restoring".
+// being restored "TABLE.$restoring". The char migration uses that name for a closed table.
 inline constexpr std::string_view kSequencesSuffix = ".$sequences";
 inline constexpr std::string_view kRestoringSuffix = ".$restoring";
 
@@ -24,6 +24,7 @@ struct BasicStoredCatalog {
   std::vector<TableEntry> tables;
   std::uint32_t generation = 1;  // Of the last change. Release 0.3.0 wrote none.
   bool has_restored_data = false;
+  std::vector<SqlObject> sql_objects{};  // Release 0.4.0 wrote none, and skips them.
 };
 using StoredCatalog = BasicStoredCatalog<std::pair<TableIds, TableSchema>>;
 
@@ -40,7 +41,7 @@ SchemaVersion peek_catalog_version(ByteView encoded);
 
 Status make_unknown_table_error(std::string_view name);
 
-// The tables at one schema version. Immutable, thread-safe and cheap to copy (one shared_ptr).
+// The tables at one schema version. Immutable, thread-safe and cheap to copy.
 // The default value is the empty catalog, at version 0.
 class Catalog {
  public:
@@ -53,8 +54,12 @@ class Catalog {
   [[nodiscard]] TableId get_next_table_id() const { return next_table_id_; }
   // Returns true if a backup, which has the writes of another cluster, was ever restored.
   [[nodiscard]] bool has_restored_data() const { return has_restored_data_; }
+  // Returns true if Table::needs_char_migration holds for any table.
+  [[nodiscard]] bool needs_char_migration() const { return needs_char_migration_; }
   // Excludes the hidden tables.
   [[nodiscard]] const TableMap& get_tables() const;
+  // In name order.
+  [[nodiscard]] const std::vector<SqlObject>& get_sql_objects() const;
   // Fails with kUnknownTable. The table lives as long as any copy of this catalog.
   [[nodiscard]] Result<const Table*> find_table(std::string_view name) const;
   // Like find_table, for the name in an operation.
@@ -77,14 +82,16 @@ class Catalog {
  private:
   friend struct Codec<Catalog>;
 
-  void update_fingerprint();
+  void update_derived_fields();
 
   SchemaVersion version_;
   std::uint64_t fingerprint_ = 0;
   TableId next_table_id_{1};
   std::uint32_t generation_ = 1;
   bool has_restored_data_ = false;
+  bool needs_char_migration_ = false;
   std::shared_ptr<const TableMap> tables_;
+  std::shared_ptr<const std::vector<SqlObject>> sql_objects_;  // Null if there never was one.
 };
 
 template <>

@@ -42,6 +42,16 @@ struct ChangeDescriber {
   std::string operator()(const FinishRestore& change) const {
     return fmt::format("finish restore {:016x}", change.restore_id);
   }
+  std::string operator()(const FinishCharMigration& change) const {
+    return fmt::format("finish the char migration of table {}", quote_name(change.table));
+  }
+  std::string operator()(const ChangeSqlObjects& change) const {
+    std::string names;
+    for (const SqlObjectChange& object : change.changes) {
+      names += fmt::format(" {}", quote_name(object.name));
+    }
+    return fmt::format("create, replace or drop SQL objects{:.1000}", names);
+  }
   std::string operator()(const ReplaceTables& change) const {
     std::string names;
     for (const TableReplacement& replacement : change.replacements) {

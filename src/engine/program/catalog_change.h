@@ -83,9 +83,23 @@ struct ReplaceTables {
   std::optional<SchemaVersion> unchanged_since{};  // As in AsyncClient::replace_tables_async.
 };
 
-using CatalogChange =
-    std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey, FinishIndex,
-                 DropIndex, TruncateTable, FinishRestore, ReplaceTables>;
+// Sets Table::has_trimmed_chars. Fails with kNotFound unless the table has the ID `table_id`.
+struct FinishCharMigration {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  TableId table_id;
+  std::vector<std::string> varchar_columns;  // These keep trailing spaces, as varchar.
+};
+
+// Makes all changes, or none.
+struct ChangeSqlObjects {
+  static constexpr bool kIsExtensible = true;
+  std::vector<SqlObjectChange> changes;
+};
+
+using CatalogChange = std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey,
+                                   FinishIndex, DropIndex, TruncateTable, FinishRestore,
+                                   ReplaceTables, FinishCharMigration, ChangeSqlObjects>;
 
 // Both ignore is_ready and annotations.
 bool has_same_definition(const IndexSchema& left, const IndexSchema& right);

@@ -129,6 +129,22 @@ class CatalogEditor {
     return {};
   }
 
+  Status operator()(const FinishCharMigration& change) {
+    TESSDB_RETURN_IF_ERROR(load_table(change.table));
+    if (ids_.table != change.table_id || ids_.has_trimmed_chars) {
+      return make_error(ErrorCode::kNotFound, "table '{}' was replaced or migrated concurrently",
+                        change.table);
+    }
+    for (const std::size_t index : list_char_columns(schema_)) {
+      if (ColumnSchema& column = schema_.columns[index];
+          std::ranges::count(change.varchar_columns, column.name) > 0) {
+        column.modifier.variant = TypeVariant::kVarchar;
+      }
+    }
+    ids_.has_trimmed_chars = true;
+    return store_table();
+  }
+
   Status operator()(const ReplaceTables& change) {
     for (const TableReplacement& replacement : change.replacements) {
       TESSDB_RETURN_IF_ERROR(replacement.source.empty() ? (*this)(DropTable{replacement.table})
@@ -136,6 +152,8 @@ class CatalogEditor {
     }
     return {};
   }
+
+  Status operator()(const ChangeSqlObjects& /*change*/) { return {}; }
 
  private:
   Status replace_table(const TableReplacement& replacement) {
@@ -236,6 +254,26 @@ class CatalogEditor {
 Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, TableId& next_table_id,
                    bool is_of_earlier_release) {
   return std::visit(CatalogEditor(tables, next_table_id, is_of_earlier_release), change);
+}
+
+Status edit_sql_objects(const ChangeSqlObjects& change, std::vector<SqlObject>& objects) {
+  std::map<std::string, std::string> definitions;
+  for (SqlObject& object : objects) {
+    definitions.emplace(std::move(object.name), std::move(object.definition));
+  }
+  for (const auto& [name, expected_definition, definition] : change.changes) {
+    if (std::exchange(definitions[name], definition) != expected_definition) {
+      return make_error(ErrorCode::kConflict, "SQL object '{}' was changed concurrently",
+                        name.substr(0, kMaxNameSize));
+    }
+  }
+  objects.clear();
+  for (auto& [name, definition] : definitions) {
+    if (!definition.empty()) {
+      objects.push_back({name, std::move(definition)});
+    }
+  }
+  return {};
 }
 
 }  // namespace tessdb

@@ -9,5 +9,7 @@ namespace tessdb {
 // because the log is replayed through this function.
 Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, TableId& next_table_id,
                    bool is_of_earlier_release);
+// Likewise for the SQL objects, which stay in name order.
+Status edit_sql_objects(const ChangeSqlObjects& change, std::vector<SqlObject>& objects);
 
 }  // namespace tessdb

@@ -14,7 +14,7 @@ bool is_in_scope(Opcode opcode, ExpressionScope scope) {
   const bool is_in_program = scope != ExpressionScope::kCheck && scope != ExpressionScope::kDefault;
   switch (get_opcode_info(opcode).input) {
     case OpcodeInput::kNone:
-      return true;
+      return is_in_program || is_storable_opcode(opcode);
     case OpcodeInput::kParameter:
       return is_in_program;
     case OpcodeInput::kResult:

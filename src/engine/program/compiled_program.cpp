@@ -12,6 +12,7 @@
 #include "engine/program/key_plan.h"
 #include "engine/program/program_errors.h"
 #include "engine/program/staged_table_name.h"
+#include "engine/program/subscription_table.h"
 #include "tessdb/limits.h"
 
 namespace tessdb {
@@ -154,7 +155,6 @@ class OperationCompiler {
                            : is_key_assigned()                      ? compile_assigned_key()
                            : operation_.key_kind == KeyKind::kRange ? compile_range()
                                                                     : compile_key());
-    operation_.matches_padded_keys = may_have_padded_key();
     TESSDB_RETURN_IF_ERROR(compile_options());
     TESSDB_RETURN_IF_ERROR(compile_conditions());
     const ColumnMask selecting_columns = operation_.read_columns;
@@ -250,17 +250,6 @@ class OperationCompiler {
     return operation_.unique_key != nullptr ? operation_.unique_key->columns
            : operation_.index != nullptr    ? operation_.index->columns
                                             : table_.key_columns;
-  }
-
-  [[nodiscard]] bool may_have_padded_key() const {
-    const auto is_trimmed = [&](std::uint16_t column_index) {
-      return table_.fitted_columns[column_index] &&
-             table_.schema.columns[column_index].modifier.variant == TypeVariant::kChar;
-    };
-    return !table_.has_trimmed_chars && operation_.has_table() &&
-           operation_.key_kind != KeyKind::kRange &&
-           std::ranges::any_of(std::span(get_key_columns()).first(operation_.key.size()),
-                               is_trimmed);
   }
 
   [[nodiscard]] std::uint32_t find_moved_indexes() const {
@@ -550,12 +539,6 @@ Status add_operation(const Operation& source, CompiledProgram& program,
     const bool can_extend = can_add_entry(operation, unique_key);
     if (can_extend) {
       extended_indexes.insert(unique_key.index->id);
-      for (const std::uint16_t column_index : unique_key.columns) {
-        operation.unique_columns |= get_column_bit(column_index);
-      }
-      if (!operation.defers_unique_checks) {
-        program.checked_unique_keys.insert(unique_key.index->id);
-      }
     }
     program.can_change_unique_keys |= can_extend || operation.kind == OperationKind::kErase ||
                                       (!unique_key.is_ready && operation.is_write());
@@ -569,7 +552,14 @@ Status add_operation(const Operation& source, CompiledProgram& program,
   operation.follows_return = program.has_return;
   program.has_return |= operation.skipped_operation_count.has_value();
   program.has_guard |= operation.guard != kNoExpression;
-  program.matches_padded_keys |= operation.matches_padded_keys;
+  if (table->is_closed_for_migration && operation.key_kind != KeyKind::kScan) {
+    if (source.table == table->schema.name) {
+      program.closed_table = table;
+    }
+    program.is_migration = program.operations.empty() || program.is_migration;
+  } else {
+    program.is_migration = false;
+  }
   program.requires_dry_run |= operation.defers_unique_checks || operation.omits_reads;
   program.is_read_only &= !operation.is_write();
   program.is_scan |= operation.key_kind == KeyKind::kScan;
@@ -741,15 +731,25 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_
   return compile_program(program, catalog);
 }
 
-bool writes_staging_leases(ByteView encoded_program) {
-  if (encoded_program.find(kStagingLeaseTable) == ByteView::npos) {
-    return false;
+HiddenWrites classify_hidden_writes(ByteView encoded_program) {
+  if (encoded_program.find(kStagingLeaseTable) == ByteView::npos &&
+      encoded_program.find(kSubscriptionTable) == ByteView::npos) {
+    return HiddenWrites::kNone;
   }
   Decoder decoder(encoded_program);
   decoder.set_memory_limit(kMaxProgramMemory);
-  return std::ranges::any_of(decoder.read<Program>().operations, [](const Operation& operation) {
-    return operation.kind != OperationKind::kRead && operation.table == kStagingLeaseTable;
-  });
+  HiddenWrites writes = HiddenWrites::kNone;
+  for (const auto program = decoder.read<Program>();
+       const Operation& operation : program.operations) {
+    if (operation.kind == OperationKind::kRead) {
+      continue;
+    }
+    if (operation.table == kSubscriptionTable && operation.kind != OperationKind::kUpdate) {
+      return HiddenWrites::kAdmin;
+    }
+    writes = operation.table == kStagingLeaseTable ? HiddenWrites::kGateway : writes;
+  }
+  return writes;
 }
 
 }  // namespace tessdb

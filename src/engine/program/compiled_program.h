@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "engine/program/catalog.h"
@@ -85,7 +84,6 @@ struct CompiledOperation {
   bool defers_unique_checks = false;  // These two are as in ConditionAction.
   bool omits_reads = false;
   std::optional<TableId> backfilled_key;  // See ConditionAction::kBackfillOneKey.
-  bool matches_padded_keys = false;       // See padded_keys.h.
   bool is_result_used = false;            // By a later operation.
   bool are_later_rows_used = false;       // A later operation uses a row other than the first.
   bool has_derived_key = false;           // The partition key or unique key uses a result.
@@ -106,7 +104,6 @@ struct CompiledOperation {
   // What a dependent execution fetches. For a write, the other columns are strings of which the
   // whole program needs only the size and whether they are null.
   ColumnMask fetched_columns = 0;
-  ColumnMask unique_columns = 0;    // Of the unique keys to which it can add entries.
   ColumnMask range_columns = 0;     // Of a range: those that select and order the rows to write.
   std::uint32_t moved_indexes = 0;  // As in OpenWrite.
   std::uint32_t value_count = 0;    // Of each row of the result.
@@ -158,8 +155,6 @@ struct CompiledProgram {
   // The operations that can_broadcast. Empty if anything else makes the program dependent, or if an
   // operation uses a result.
   std::vector<std::uint32_t> broadcast_operations;
-  // The hidden tables to which operations without defers_unique_checks can add entries.
-  std::set<TableId> checked_unique_keys;
   std::uint32_t home_operation = 0;
   std::uint32_t parameter_count = 0;
   bool has_fixed_home = false;  // The program names its home, or uses results of its operations.
@@ -168,7 +163,10 @@ struct CompiledProgram {
   bool is_dependent = false;
   bool has_return = false;
   bool has_guard = false;
-  bool matches_padded_keys = false;
+  const Table* closed_table = nullptr;  // One whose char migration the program must wait for.
+  // It uses only closed tables. Moving their rows frees as much as it needs, so it has no memory
+  // limit.
+  bool is_migration = false;
   bool is_lease_operation = false;  // Its only operation is on kStagingLeaseTable.
   bool requires_dry_run = false;    // An operation has defers_unique_checks or omits_reads.
   bool is_read_only = true;
@@ -186,7 +184,13 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
 Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_program,
                                                                const Catalog& catalog);
 
-// Returns true if an operation writes kStagingLeaseTable, which requires the role of a gateway.
-bool writes_staging_leases(ByteView encoded_program);
+// The role that a program needs for its writes of hidden tables, in ascending order.
+enum class HiddenWrites : std::uint8_t {
+  kNone,
+  kGateway,  // It writes kStagingLeaseTable.
+  kAdmin,    // It inserts or erases a row of kSubscriptionTable.
+};
+
+HiddenWrites classify_hidden_writes(ByteView encoded_program);
 
 }  // namespace tessdb

@@ -209,6 +209,23 @@ std::string get_decimal_sort_key(std::string_view decimal) {
   return key;
 }
 
+std::string parse_decimal_sort_key(std::string key) {
+  constexpr std::size_t kHeaderSize = 3;
+  if (key.size() <= kHeaderSize) {
+    return {};
+  }
+  const bool is_negative = key.front() != '\x80';
+  if (is_negative) {
+    std::ranges::transform(key, key.begin(), [](char byte) { return static_cast<char>(~byte); });
+  }
+  const std::size_t integer_size =
+      static_cast<std::uint8_t>(key[1]) << 8 | static_cast<std::uint8_t>(key[2]);
+  const std::string digits = key.substr(kHeaderSize, key.size() - kHeaderSize - 1);
+  return integer_size <= digits.size() && has_only_digits(digits)
+             ? format_digits(is_negative, digits, digits.size() - integer_size)
+             : std::string();
+}
+
 std::size_t count_integer_digits(std::string_view decimal) {
   return DecimalParts(decimal).integer.size();
 }

@@ -23,6 +23,8 @@ bool is_canonical_decimal(std::string_view text);
 int compare_decimals(std::string_view left, std::string_view right);
 // Returns bytes that compare as the numbers do.
 std::string get_decimal_sort_key(std::string_view decimal);
+// The inverse, without trailing zeros. The result is empty if `key` is malformed.
+std::string parse_decimal_sort_key(std::string key);
 
 // Returns 0 for a magnitude below 1.
 std::size_t count_integer_digits(std::string_view decimal);

@@ -57,6 +57,18 @@ Expression fit_text(Expression text, const Expression& max_length) {
   return Expression::apply_operator(Opcode::kFitText, std::move(text), max_length);
 }
 
+Expression matches_pattern(Expression text, const Expression& pattern) {
+  return Expression::apply_operator(Opcode::kLike, std::move(text), pattern);
+}
+
+Expression take_left(Expression text, const Expression& length) {
+  return Expression::apply_operator(Opcode::kLeft, std::move(text), length);
+}
+
+Expression take_right(Expression text, const Expression& length) {
+  return Expression::apply_operator(Opcode::kRight, std::move(text), length);
+}
+
 Expression cast_to_int64(Expression operand) {
   return Expression::apply_operator(Opcode::kToInt64, std::move(operand));
 }

@@ -35,19 +35,20 @@ std::optional<InetAddress> parse_address(std::string_view text) {
   return address;
 }
 
+std::string format_address(const InetAddress& address) {
+  std::array<char, INET6_ADDRSTRLEN> host{};
+  std::string inet = inet_ntop(address.family, address.bytes.data(), host.data(), host.size());
+  if (address.prefix_length < address.get_bit_count()) {
+    inet += '/' + std::to_string(address.prefix_length);
+  }
+  return inet;
+}
+
 }  // namespace
 
 std::optional<std::string> normalize_inet(std::string_view text) {
   const std::optional<InetAddress> address = parse_address(text);
-  if (!address) {
-    return std::nullopt;
-  }
-  std::array<char, INET6_ADDRSTRLEN> host{};
-  std::string inet = inet_ntop(address->family, address->bytes.data(), host.data(), host.size());
-  if (address->prefix_length < address->get_bit_count()) {
-    inet += '/' + std::to_string(address->prefix_length);
-  }
-  return inet;
+  return address ? std::optional(format_address(*address)) : std::nullopt;
 }
 
 std::string get_inet_sort_key(std::string_view inet) {
@@ -63,6 +64,17 @@ std::string get_inet_sort_key(std::string_view inet) {
   }
   key += static_cast<char>(address->prefix_length);
   return key.append(bytes);
+}
+
+std::string parse_inet_sort_key(std::string_view key) {
+  InetAddress address{key.starts_with(sizeof(in_addr)) ? AF_INET : AF_INET6};
+  const std::size_t size = address.get_bit_count() / 8;
+  if (key.size() != 2 * size + 2) {
+    return {};
+  }
+  address.prefix_length = static_cast<std::uint8_t>(key[size + 1]);
+  key.copy(address.bytes.data(), size, size + 2);
+  return format_address(address);
 }
 
 }  // namespace tessdb

@@ -15,5 +15,7 @@ std::optional<std::string> normalize_inet(std::string_view text);
 // Returns bytes that compare as PostgreSQL orders inet: by family, network, prefix length and
 // address. The result is empty if `inet` is invalid.
 std::string get_inet_sort_key(std::string_view inet);
+// The inverse. The result is empty if `key` is malformed.
+std::string parse_inet_sort_key(std::string_view key);
 
 }  // namespace tessdb

@@ -40,7 +40,47 @@ void append_string_value(Buffer& key, ValueView value) {
   }
 }
 
+ValueView consume_string_value(ByteView& key, ValueType type, std::string& storage) {
+  const std::size_t size = key.find(kStringTerminator);
+  if (size == ByteView::npos) {
+    return {};
+  }
+  ByteView string = key.substr(0, size);
+  key.remove_prefix(size + kStringTerminator.size());
+  if (string.find('\0') != ByteView::npos) {
+    storage.clear();
+    for (std::size_t index = 0; index < string.size(); index += string[index] == '\0' ? 2 : 1) {
+      storage += string[index];
+    }
+    string = storage;
+  }
+  if (type != ValueType::kDecimal && type != ValueType::kInet) {
+    return {type, string};
+  }
+  storage = type == ValueType::kDecimal ? parse_decimal_sort_key(std::string(string))
+                                        : parse_inet_sort_key(string);
+  return storage.empty() ? ValueView() : ValueView(type, storage);
+}
+
 }  // namespace
+
+ValueView consume_key_value(ByteView& key, ValueType type, std::string& storage) {
+  if (is_string_type(type)) {
+    return consume_string_value(key, type, storage);
+  }
+  const std::size_t size = type == ValueType::kBool ? 1 : sizeof(std::uint64_t);
+  if (key.size() < size) {
+    return {};
+  }
+  const char* bytes = key.data();
+  key.remove_prefix(size);
+  if (type == ValueType::kBool) {
+    return *bytes != 0;
+  }
+  const std::uint64_t bits = __builtin_bswap64(load_unaligned<std::uint64_t>(bytes));
+  const bool is_inverted = type == ValueType::kDouble && (bits & kSignBit) == 0;
+  return {type, static_cast<std::int64_t>(is_inverted ? ~bits : bits ^ kSignBit)};
+}
 
 void append_noninteger_key_value(Buffer& key, ValueView value) {
   if (is_string_type(value.get_type())) {

@@ -26,6 +26,10 @@ inline void append_key_value(Buffer& key, ValueView value) {
   }
 }
 
+// Removes the first value from `key`, and returns it, or null if it is malformed. A string points
+// into `key` or `storage`. A decimal has no trailing zeros.
+ValueView consume_key_value(ByteView& key, ValueType type, std::string& storage);
+
 // Returns the leading values of `key` that have `types`, or all of `key` if it is shorter.
 ByteView get_key_prefix(ByteView key, std::span<const ValueType> types);
 

@@ -32,6 +32,38 @@ TEST(KeyEncodingTest, PreservesOrderAndDelimitsValues) {
   EXPECT_EQ(encode_key(-0.0), encode_key(0.0));
 }
 
+TEST(KeyEncodingTest, DecodesEveryType) {
+  const std::vector<Value> values = {INT64_MIN,
+                                     -1,
+                                     7,
+                                     -2.5,
+                                     0.0,
+                                     HUGE_VAL,
+                                     true,
+                                     Date{-3},
+                                     Timestamp(std::chrono::seconds(9)),
+                                     "",
+                                     "a\0\1"sv,
+                                     Bytes{"\0\xFF\0"sv},
+                                     *parse_decimal("0"),
+                                     *parse_decimal("-120.05"),
+                                     *parse_decimal("0.001"),
+                                     *parse_inet("10.1.2.3/8"),
+                                     *parse_inet("2001:db8::1")};
+  std::string encoded;
+  for (const Value& value : values) {
+    encoded += encode_key(value);
+  }
+  ByteView key = encoded;
+  for (std::string storage; const Value& value : values) {
+    EXPECT_EQ(consume_key_value(key, value.get_type(), storage), value.get_view())
+        << to_string(value);
+    ByteView truncated = "";
+    EXPECT_TRUE(consume_key_value(truncated, value.get_type(), storage).is_null());
+  }
+  EXPECT_TRUE(key.empty());
+}
+
 TEST(KeyEncodingTest, ComputesPrefixSuccessors) {
   EXPECT_EQ(get_prefix_successor("ab\xFF"), "ac");
   EXPECT_EQ(get_prefix_successor("\xFF\xFF"), "");

@@ -60,6 +60,9 @@ constexpr OpcodeInfo describe_opcode(Opcode opcode) {
     case Opcode::kFitText:        return {"fit_text", 2};
     case Opcode::kCast:           return {"cast_to_type", 2};
     case Opcode::kAssign:         return {"assign", 2};
+    case Opcode::kLike:           return {"matches_pattern", 2};
+    case Opcode::kLeft:           return {"take_left", 2};
+    case Opcode::kRight:          return {"take_right", 2};
     case Opcode::kIfElse:         return {"if_else", 3};
     case Opcode::kCheckRange:     return {"check_range", 3};
   }
@@ -79,6 +82,8 @@ constexpr const OpcodeInfo& get_opcode_info(Opcode opcode) {
   return kOpcodeTable[static_cast<std::uint8_t>(opcode)];
 }
 constexpr bool is_known_opcode(Opcode opcode) { return !get_opcode_info(opcode).name.empty(); }
+// Clients of release 0.4.0 decode the catalog, and know no later opcode.
+constexpr bool is_storable_opcode(Opcode opcode) { return opcode <= Opcode::kAssign; }
 constexpr std::string_view to_string(Opcode opcode) { return get_opcode_info(opcode).name; }
 constexpr std::size_t get_operand_count(Opcode opcode) {
   return get_opcode_info(opcode).operand_count;

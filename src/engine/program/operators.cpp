@@ -8,6 +8,7 @@
 #include "engine/program/inet.h"
 #include "engine/program/opcode_table.h"
 #include "engine/program/program_errors.h"
+#include "engine/program/text_operators.h"
 
 namespace tessdb {
 namespace {
@@ -220,6 +221,23 @@ ValueView concatenate_strings(ValueView left, ValueView right, ScratchArena& are
   return {left.get_type(), ByteView(result, size)};
 }
 
+ValueView apply_text_operator(Opcode opcode, ValueView text, ValueView operand, Status& error) {
+  if (text.get_type() != kText ||
+      operand.get_type() != (opcode == Opcode::kLike ? kText : kInt64)) {
+    return fail_operand_types(opcode, text, operand, error);
+  }
+  if (opcode != Opcode::kLike) {
+    return opcode == Opcode::kLeft ? take_left_characters(text.get_string(), operand.get_bits())
+                                   : take_right_characters(text.get_string(), operand.get_bits());
+  }
+  if (const std::optional<bool> is_match =
+          match_like_pattern(text.get_string(), operand.get_string())) {
+    return *is_match;
+  }
+  error = make_error(ErrorCode::kTypeMismatch, "{}", kTrailingEscapeMessage);
+  return {};
+}
+
 ValueView negate_number(ValueView number, ScratchArena& arena, Status& error) {
   if (number.get_type() == kDecimal) {
     return {kDecimal, arena.copy_bytes(negate_decimal(number.get_string()))};
@@ -290,6 +308,10 @@ ValueView apply_operator(Opcode opcode, ValueView left, ValueView right, Scratch
                  : fail_types();
     case Opcode::kConcatenate:
       return concatenate_strings(left, right, arena, error);
+    case Opcode::kLike:
+    case Opcode::kLeft:
+    case Opcode::kRight:
+      return apply_text_operator(opcode, left, right, error);
     case Opcode::kAdd:
     case Opcode::kSubtract:
     case Opcode::kMultiply:
@@ -355,6 +377,10 @@ std::size_t count_operator_steps(Opcode opcode, ValueView left, ValueView right)
       return left.get_type() == kInt64   ? linear_count
              : left.get_type() == kBytes ? linear_count + size / 2
                                          : linear_count + 6;
+    case Opcode::kLike:
+      return left.get_type() == kText && right.get_type() == kText
+                 ? linear_count + count_like_comparisons(left.get_string(), right.get_string()) / 8
+                 : linear_count;
     default:
       return linear_count + (left.get_type() == kInet ? 8 : 0);
   }

@@ -31,6 +31,13 @@ namespace tessdb {
                     kMaxResultsSize);
 }
 
+inline constexpr std::string_view kUnboundedRequestMessage =
+    "the request exceeds the budget of a small request";
+
+[[gnu::cold]] inline Status make_unbounded_request_error() {
+  return {ErrorCode::kLimitExceeded, std::string(kUnboundedRequestMessage)};
+}
+
 inline constexpr std::string_view kRemoteResultsErrorPrefix = "the results of the other partitions";
 
 [[gnu::cold]] inline Status make_remote_results_error(std::size_t max_size) {

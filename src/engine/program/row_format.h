@@ -60,6 +60,11 @@ class RowLayout {
   [[nodiscard]] std::span<const ValueView> omit_defaults(std::span<const ValueView> values) const;
   void write_body(std::span<const ValueView> values, char* body) const;
 
+  // Returns the bytes of a column that `body` stores, which any value of `type` and of their size
+  // may replace. The result is empty for a null, a bool, a string with a canonical form, and a
+  // column of another type.
+  [[nodiscard]] std::span<char> find_replaceable_bytes(char* body, std::size_t column_index,
+                                                       ValueType type) const;
   // Precondition: `body` stores the column, and its string size equals that of `value`.
   void overwrite_column(char* body, std::size_t column_index, ValueView value) const;
 
@@ -120,6 +125,23 @@ inline std::size_t RowLayout::get_string_begin(const char* body, const Slot& slo
     return body[slot.offset] != 0;
   }
   return {slot.type, load_unaligned<std::int64_t>(body + slot.offset)};
+}
+
+inline std::span<char> RowLayout::find_replaceable_bytes(char* body, std::size_t column_index,
+                                                         ValueType type) const {
+  const Slot& slot = slots_[column_index];
+  if (slot.type != type || type == ValueType::kBool ||
+      (body[slot.null_flags_offset] & slot.null_flag) != 0) {
+    return {};
+  }
+  if (!is_string_type(type)) {
+    return {body + slot.offset, sizeof(std::int64_t)};
+  }
+  if (type != ValueType::kText && type != ValueType::kBytes) {
+    return {};
+  }
+  return {body + get_string_begin(body, slot),
+          body + load_unaligned<StringOffset>(body + slot.offset)};
 }
 
 inline void RowLayout::overwrite_column(char* body, std::size_t column_index,

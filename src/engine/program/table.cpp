@@ -241,9 +241,7 @@ Status build_expiry(Table& table) {
                       "expiry column '{}' has type {}; expected timestamp", schema.expiry_column,
                       to_string(table.layout.get_type(column_index)));
   }
-  if (schema.restore_id == 0) {
-    table.expiry_column = column_index;
-  }
+  table.expiry_column = column_index;
   return {};
 }
 
@@ -285,6 +283,41 @@ TableIds Table::list_ids() const {
   return ids;
 }
 
+// A table without an ID is in no catalog, and so has no rows.
+bool Table::needs_char_migration() const {
+  return !has_trimmed_chars && id != TableId() && schema.restore_id == 0 &&
+         !list_char_columns(schema).empty();
+}
+
+std::vector<std::size_t> list_char_columns(const TableSchema& schema) {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < schema.columns.size(); ++index) {
+    if (schema.columns[index].modifier.variant == TypeVariant::kChar) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+bool has_char_key(const Table& table) {
+  return std::ranges::any_of(list_char_columns(table.schema), [&](std::size_t column_index) {
+    const auto is_member = [&](const std::vector<std::uint16_t>& columns) {
+      return std::ranges::count(columns, column_index) > 0;
+    };
+    return is_member(table.key_columns) ||
+           std::ranges::any_of(table.unique_keys, is_member, &UniqueKey::columns) ||
+           std::ranges::any_of(
+               table.indexes, [&](const Index& index) { return index.used_columns[column_index]; });
+  });
+}
+
+Status make_migration_error(const Table& table) {
+  return make_error(ErrorCode::kUnavailable,
+                    "table '{}' is from an earlier release, and waits for the removal of trailing "
+                    "spaces from its char columns, which needs all groups",
+                    table.schema.name);
+}
+
 bool has_sequence(const ColumnSchema& column) {
   return std::ranges::count(column.computed_default.get_nodes(), Opcode::kNextValue,
                             &ExpressionNode::opcode) > 0;
@@ -320,6 +353,10 @@ Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schem
   TESSDB_RETURN_IF_ERROR(build_sequences(*table, ids));
   TESSDB_RETURN_IF_ERROR(build_checks(*table));
   TESSDB_RETURN_IF_ERROR(build_expiry(*table));
+  if (table->needs_char_migration() && has_char_key(*table)) {
+    table->is_closed_for_migration = true;
+    table->fitted_columns.reset();
+  }
   table->encoding = encode_to_string(table->list_ids(), table->schema);
   table->encoding_hash = std::hash<std::string>()(table->encoding);
   return std::shared_ptr<const Table>(std::move(table));

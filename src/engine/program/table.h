@@ -78,6 +78,8 @@ struct Table {
   // Returns null if the table has no such index.
   [[nodiscard]] const Index* find_index(TableId index_id) const;
   [[nodiscard]] TableIds list_ids() const;
+  // Returns true if a char value may have the trailing spaces that release 0.1.0 stored.
+  [[nodiscard]] bool needs_char_migration() const;
 
   TableId id;
   TableSchema schema;  // For a hidden table, schema.name is "TABLE.UNIQUE_KEY".
@@ -90,21 +92,29 @@ struct Table {
   std::vector<UniqueKey> unique_keys;  // Parallel to schema.unique_keys.
   ExpressionPool expressions;
   std::vector<ExpressionId> checks;             // Parallel to schema.checks.
-  std::optional<std::uint16_t> expiry_column;   // Absent while the table is being restored.
+  std::optional<std::uint16_t> expiry_column;   // No row expires while the table is being restored.
   std::vector<Index> indexes;                   // Parallel to schema.indexes.
   std::shared_ptr<const Table> sequences;       // Null if no column has a sequence.
   std::vector<std::uint16_t> computed_columns;  // Those with a computed default.
   std::vector<std::uint16_t> required_columns;  // Those that cannot be null.
-  // The columns whose values need fit_value. None while the table is being restored.
+  // The columns whose values need fit_value. None while the table is being restored or is closed.
   std::bitset<kMaxColumnCount> fitted_columns;
   // No char value has trailing spaces. It is unknown, and so false, for a table of an earlier
   // release.
   bool has_trimmed_chars = false;
+  // It needs the char migration, and a key or an index has a char column. Servers then run only
+  // scans and the programs of the migration on it.
+  bool is_closed_for_migration = false;
   std::string encoding;  // Of list_ids() and `schema`. Empty for a hidden table.
   std::uint64_t encoding_hash = 0;
 };
 
 bool has_sequence(const ColumnSchema& column);
+std::vector<std::size_t> list_char_columns(const TableSchema& schema);
+// Returns true if the primary key, a unique key or an index of `table` uses a char column.
+bool has_char_key(const Table& table);
+// Returns the kUnavailable of a request that must wait for the char migration of `table`.
+Status make_migration_error(const Table& table);
 
 // Validates `schema`. IDs that `ids` lacks are 0.
 Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schema);

@@ -111,7 +111,7 @@ void Executor::release_memory() {
   workspace_ = std::make_unique<Workspace>();
 }
 
-void Executor::reset(const WorkAmount& budget) {
+inline void Executor::clear_output() {
   output_.results.clear();
   output_.write_set.clear();
   output_.index_changes.clear();
@@ -126,6 +126,10 @@ void Executor::reset(const WorkAmount& budget) {
   output_.remote_writes.clear();
   output_.accesses = output_.missing_accesses = {};
   output_.home_partition.reset();
+}
+
+void Executor::reset(const WorkAmount& budget) {
+  clear_output();
   Workspace& state = *workspace_;
   state.is_dependent = false;
   state.writes.clear();
@@ -323,9 +327,10 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
              : workspace_->writes.add_index_entries(store, output_.index_changes, state, output_);
 }
 
-Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
-                            std::uint64_t memory_limit, const WorkAmount& budget) {
-  reset();
+Status Executor::fetch_rows(const RowStore& store, std::span<const RowAccess> accesses,
+                            RowVersion partition_version, std::uint64_t memory_limit,
+                            const WorkAmount& budget) {
+  clear_output();
   RowFetcher& fetcher = workspace_->fetcher;
   fetcher.reset(budget, output_.results);
   std::uint64_t free_bytes = memory_limit - std::min(memory_limit, store.get_used_bytes());
@@ -333,30 +338,27 @@ Status Executor::fetch_rows(const RowStore& store, ByteView accesses, RowVersion
   // write that needs more requests it with a lock-only access.
   std::uint64_t max_guessed_bytes =
       std::max<std::uint64_t>(free_bytes / 16, 16 * kDefaultReservedBytes);
-  const bool is_well_formed = visit_encoded<RowAccess>(accesses, [&](RowAccess access) {
+  for (const RowAccess& requested : accesses) {
+    FetchedRows fetched{requested};
+    RowAccess& access = fetched.access;
     if (access.read.table != kLockOnlyTableId) {
       access.reserved_bytes = std::min<std::uint64_t>(access.reserved_bytes, max_guessed_bytes);
       max_guessed_bytes -= access.reserved_bytes;
     }
-    const bool is_memory_exhausted = access.reserved_bytes > free_bytes;
+    fetched.is_memory_exhausted = access.reserved_bytes > free_bytes;
     access.reserved_bytes = std::min<std::uint64_t>(access.reserved_bytes, free_bytes);
     access.partition_version = partition_version;
-    FetchedRows fetched{access, is_memory_exhausted};
     if (const std::optional<RowVersion> version = fetcher.fetch_rows(store, fetched)) {
       free_bytes -= access.reserved_bytes;
       output_.memory_growth += access.reserved_bytes;
-      access.read.version = *version;
-      output_.reads.push_back(access.get_dependency());
+      output_.reads.emplace_back(requested.get_dependency()).version = *version;
       output_.read_version = std::max(output_.read_version, *version);
     }
-  });
+  }
   output_.exceeds_budget = fetcher.exceeds_budget();
   output_.used_work = fetcher.get_used_work();
   if (!fetcher.get_error().is_ok()) {
     return fetcher.get_error();
-  }
-  if (!is_well_formed) {
-    return {ErrorCode::kCorruption, "the accesses of a step are malformed"};
   }
   return output_.results.size() > kMaxResultsSize
              ? make_limit_error("size of the rows fetched from another partition",

@@ -5,23 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "engine/program/index_change.h"
 #include "engine/storage/row_locator.h"
 
 namespace tessdb {
-
-// An entry to add to or remove from a unique key, in the partition of entry.get_hash().
-struct IndexChange {
-  friend bool operator==(const IndexChange& left, const IndexChange& right) {
-    return left.entry.index == right.entry.index && left.entry.key == right.entry.key &&
-           left.is_insert == right.is_insert && left.primary_key == right.primary_key;
-  }
-
-  IndexKey entry;
-  bool is_insert = false;
-  ByteView primary_key;
-  std::uint32_t operation_index = 0;  // From Overlay::find_key_operation.
-  bool allows_duplicate = false;      // See ConditionAction::kDeferUniqueChecks.
-};
 
 inline constexpr std::uint64_t kNoMemoryLimit = std::numeric_limits<std::uint64_t>::max();
 
@@ -113,10 +100,12 @@ class Executor {
   // Like `execute` for all operations and index changes, in whichever partition. `program` is null
   // if there is only a read set.
   Status execute_dependent(const BoundProgram* program, const DependentOptions& options);
-  // Replaces the output. Its results are FetchedRows for as many of the encoded `accesses` as
-  // `budget` allows, and its memory growth is what they reserve.
-  Status fetch_rows(const RowStore& store, ByteView accesses, RowVersion partition_version,
-                    std::uint64_t memory_limit, const WorkAmount& budget);
+  // Replaces the output. Its results are FetchedRows for as many of `accesses` as `budget` allows,
+  // and its memory growth is what they reserve. The keys of the last execution's accesses stay
+  // valid.
+  Status fetch_rows(const RowStore& store, std::span<const RowAccess> accesses,
+                    RowVersion partition_version, std::uint64_t memory_limit,
+                    const WorkAmount& budget);
 
   // Empties the output, for a participant that has only index changes.
   void reset(const WorkAmount& budget = kMaxBudget);
@@ -133,6 +122,7 @@ class Executor {
  private:
   struct Workspace;
 
+  void clear_output();
   Status start_program(const RowStore& store, const BoundProgram& program);
   Status run_planned_operations(const RowStore& store, const BoundProgram& program,
                                 const ExecutionOptions& options);

@@ -94,15 +94,11 @@ TEST_P(IndexGrowthTest, ErasesARowWhosePredicateExceedsTheStepLimit) {
 TEST(ReservationTest, GuessesForManyRowsLeaveMostOfTheFreeMemory) {
   TestDatabase database;
   create_test_tables(database);
-  Buffer accesses;
-  for (int count = 0; count < 2000; ++count) {
-    encode(accesses, RowAccess{.is_exclusive = true,
-                               .reserved_bytes = kDefaultReservedBytes,
-                               .read = {.table = {1}, .key = "k"}});
-  }
+  const std::vector<RowAccess> accesses(2000, {.is_exclusive = true,
+                                               .reserved_bytes = kDefaultReservedBytes,
+                                               .read = {.table = {1}, .key = "k"}});
   Executor& executor = database.executors[0];
-  ASSERT_TRUE(
-      executor.fetch_rows(database.stores[0], accesses.get_view(), 0, kMiB, kMaxBudget).is_ok());
+  ASSERT_TRUE(executor.fetch_rows(database.stores[0], accesses, 0, kMiB, kMaxBudget).is_ok());
   EXPECT_LE(executor.get_output().memory_growth, kMiB / 16);
 }
 

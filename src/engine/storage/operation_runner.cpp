@@ -1,7 +1,6 @@
 #include "engine/storage/operation_runner.h"
 
 #include "engine/program/key_encoding.h"
-#include "engine/program/padded_keys.h"
 #include "engine/program/program_errors.h"
 #include "engine/program/result_codec.h"
 #include "engine/program/time_zone_marker.h"
@@ -152,9 +151,7 @@ class OperationRunner {
 
   void run_by_primary_key() {
     if (evaluate_primary_key()) {
-      if (RowState row; operation_.matches_padded_keys
-                            ? open_row_in_any_form(row)
-                            : open_row(key_->encoding, key_->hash, row)) {
+      if (RowState row; open_row(key_->encoding, key_->hash, row)) {
         process_single_row(row);
       }
     } else if (evaluator_.has_failed()) {
@@ -164,19 +161,6 @@ class OperationRunner {
     } else {
       process_single_row({&table_});
     }
-  }
-
-  // Opens the first form of the key that has a row, or else the trimmed one.
-  [[gnu::noinline]] bool open_row_in_any_form(RowState& row) {
-    bool lacks_row = false;
-    for (const std::string& form : list_key_forms(operation_, evaluator_)) {
-      if (!open_row(evaluator_.get_arena().copy_bytes(form), table_.hash_key(form), row)) {
-        lacks_row = true;  // The later forms are fetched in the same round.
-      } else if (row.get_image().is_present()) {
-        return !lacks_row;
-      }
-    }
-    return !evaluator_.has_failed() && open_row(key_->encoding, key_->hash, row);
   }
 
   [[gnu::noinline]] void run_by_unique_key() {
@@ -198,19 +182,9 @@ class OperationRunner {
       }
       report_stale_hint();
     }
-    const auto find_row = [&](ByteView key) {
-      return !evaluator_.has_failed() &&
-             (operation_.follows_key_change ? find_row_after_key_change(key, row)
-                                            : find_row_in_index(key, row));
-    };
-    if (operation_.matches_padded_keys) [[unlikely]] {
-      for (const std::string& form : list_key_forms(operation_, evaluator_)) {
-        if (find_row(evaluator_.get_arena().copy_bytes(form)) && row.get_image().is_present()) {
-          return process_single_row(row);
-        }
-      }
-    }
-    if (find_row(index_key)) {
+    if (!evaluator_.has_failed() &&
+        (operation_.follows_key_change ? find_row_after_key_change(index_key, row)
+                                       : find_row_in_index(index_key, row))) {
       process_single_row(row);
     }
   }
@@ -274,7 +248,7 @@ class OperationRunner {
 
   [[gnu::noinline]] void run_by_prefix() {
     const bool has_prefix = evaluator_.evaluate_key(operation_.key, table_.key_types, state_.key);
-    ByteView prefix = copy_key();
+    const ByteView prefix = copy_key();
     const std::int64_t row_limit = evaluate_row_limit();
     std::optional<KeyRange> range = has_prefix && row_limit != 0
                                         ? evaluate_bounds(operation_, evaluator_, state_.key)
@@ -284,45 +258,16 @@ class OperationRunner {
     }
     const auto open_page = [&] {
       const std::optional<RangeAccess> access = describe_range(range, row_limit);
-      return open_source(
-          prefix, operation_.matches_padded_keys ? table_.hash_key(prefix) : get_key_hash(prefix),
-          access ? &*access : nullptr, operation_.key.size() < table_.key_types.size());
+      return open_source(prefix, get_key_hash(prefix), access ? &*access : nullptr,
+                         operation_.key.size() < table_.key_types.size());
     };
     std::optional<RowSource> page = has_prefix ? open_page() : std::nullopt;
     check_version();
-    const auto process_pages = [&] {
-      while (page && range && !evaluator_.has_failed() &&
-             process_prefix_page(*page, *range, row_limit) && page->is_truncated()) {
-        range->advance_past(page->get_fetched_rows().back()->get_key());
-        page = open_page();
-      }
-    };
-    if (!operation_.matches_padded_keys || !range) [[likely]] {
-      return process_pages();
+    while (page && range && !evaluator_.has_failed() &&
+           process_prefix_page(*page, *range, row_limit) && page->is_truncated()) {
+      range->advance_past(page->get_fetched_rows().back()->get_key());
+      page = open_page();
     }
-    // New rows have the trimmed form, so that one comes first and has the version.
-    const KeyRange trimmed_range = *range;
-    const ByteView trimmed_prefix = prefix;
-    process_pages();
-    const auto version = inputs_.row_version;
-    for (const std::string& form : list_key_forms(operation_, evaluator_)) {
-      if (form != trimmed_prefix && result_.row_count < row_limit && !evaluator_.has_failed()) {
-        prefix = evaluator_.get_arena().copy_bytes(form);
-        range = replace_prefix(trimmed_range, trimmed_prefix, form);
-        page = open_page();
-        process_pages();
-      }
-    }
-    inputs_.row_version = version;
-  }
-
-  static KeyRange replace_prefix(const KeyRange& range, ByteView prefix,
-                                 const std::string& replacement) {
-    const auto convert_bound = [&](const std::string& bound) {
-      return bound.starts_with(prefix) ? replacement + bound.substr(prefix.size())
-                                       : get_prefix_successor(replacement);
-    };
-    return {convert_bound(range.lower), convert_bound(range.upper), range.is_descending};
   }
 
   // Returns true if the operation needs more rows.
@@ -496,7 +441,7 @@ class OperationRunner {
         return;
       }
       state_.overlay.write_row(row, values, assigned_columns_, result_.operation_index,
-                               opened_key_hash_, operation_.unique_columns & assigned_columns_);
+                               opened_key_hash_);
       inputs_.new_row = {&table_.layout, values != nullptr ? inputs_.row.body : nullptr, values,
                          row.assigned_columns | assigned_columns_};
     }

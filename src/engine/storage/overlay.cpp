@@ -66,19 +66,21 @@ void Overlay::visit_range(const Table& table, const RowSource& source, const Key
   }
 }
 
-std::uint32_t Overlay::find_key_operation(const RowState& row, const UniqueKey& key) const {
-  std::uint32_t operation_index = row.key_operation_index;
-  for (std::uint32_t number = row.last_key_write; number != 0;) {
-    const KeyWrite& write = key_writes_[number - 1];
-    if (std::ranges::any_of(key.columns, [&](std::uint16_t column_index) {
-          return (write.columns & get_column_bit(column_index)) != 0;
+std::optional<std::uint32_t> Overlay::find_key_change(const RowState& row,
+                                                      const UniqueKey& key) const {
+  const RowImage final_image = row.get_image();
+  for (const RowState* state = &row; state != nullptr;) {
+    const RowState* previous =
+        state->previous_state == 0 ? nullptr : &earlier_states_[state->previous_state - 1];
+    const RowImage image = previous != nullptr ? previous->get_image() : row.get_stored_image();
+    if (std::ranges::any_of(key.columns, [&](std::uint16_t index) {
+          return image.get_column(index) != final_image.get_column(index);
         })) {
-      break;
+      return state->operation_index;
     }
-    operation_index = write.previous_operation_index;
-    number = write.previous_key_write;
+    state = previous;
   }
-  return operation_index;
+  return std::nullopt;
 }
 
 void Overlay::update_sorted_index() {

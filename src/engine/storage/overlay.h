@@ -31,9 +31,7 @@ struct RowState {
   std::uint32_t operation_index = 0;  // Of the last write.
   ColumnMask assigned_columns = 0;    // The other columns are those of `stored`.
   std::uint64_t key_hash = 0;         // Of a written row, as in OperationRoute.
-  std::uint32_t key_operation_index =
-      0;  // Of the last write of a unique key, or else of the first write.
-  std::uint32_t last_key_write = 0;  // 1 + an index into Overlay::key_writes_, or 0 for none.
+  std::uint32_t previous_state = 0;   // 1 + an index into Overlay::earlier_states_, or 0 for none.
 };
 
 // The rows that one transaction has written, on top of the store. It owns no keys or values.
@@ -42,7 +40,7 @@ class Overlay {
   void clear() {
     rows_.clear();
     write_log_.clear();
-    key_writes_.clear();
+    earlier_states_.clear();
     if (!sorted_index_.empty()) [[unlikely]] {
       clear_sorted_index();
     }
@@ -61,32 +59,31 @@ class Overlay {
   void visit_range(const Table& table, const RowSource& source, const KeyRange& range,
                    absl::FunctionRef<bool(const RowState&)> visit);
   // `row` comes from find_row or visit_range. Null `values` erase it.
-  // `unique_columns` are those of `assigned_columns` that belong to a unique key.
   void write_row(const RowState& row, const ValueView* values, ColumnMask assigned_columns,
-                 std::uint32_t operation_index, std::uint64_t key_hash, ColumnMask unique_columns) {
+                 std::uint32_t operation_index, std::uint64_t key_hash) {
     const auto index = std::min<std::uint32_t>(row.overlay_index, rows_.size());
     RowState& written = index < rows_.size() ? rows_[index] : rows_.emplace_back();
-    const bool is_first_write = row.overlay_index == RowState::kNotWritten;
-    if (unique_columns != 0 && !is_first_write) [[unlikely]] {
-      key_writes_.push_back({unique_columns, written.key_operation_index, written.last_key_write});
-      written.last_key_write = key_writes_.size();
+    std::uint32_t previous_state = 0;
+    if (row.overlay_index != RowState::kNotWritten && !row.table->unique_keys.empty())
+        [[unlikely]] {
+      earlier_states_.push_back(written);
+      previous_state = earlier_states_.size();
     }
-    written = {
-        row.table,
-        row.key,
-        row.stored,
-        values,
-        index,
-        operation_index,
-        written.assigned_columns | assigned_columns,
-        key_hash,
-        unique_columns != 0 || is_first_write ? operation_index : written.key_operation_index,
-        written.last_key_write};
+    written = {row.table,
+               row.key,
+               row.stored,
+               values,
+               index,
+               operation_index,
+               written.assigned_columns | assigned_columns,
+               key_hash,
+               previous_state};
     write_log_.push_back(index);
   }
-  // Returns the last operation that assigned a column of `key` in the written `row`, or else its
-  // first write.
-  [[nodiscard]] std::uint32_t find_key_operation(const RowState& row, const UniqueKey& key) const;
+  // Returns the last operation that changed the value of `key` in the written `row`, even if it has
+  // restored the stored value.
+  [[nodiscard]] std::optional<std::uint32_t> find_key_change(const RowState& row,
+                                                             const UniqueKey& key) const;
 
   // In the order of their first writes.
   [[nodiscard]] const std::vector<RowState>& get_written_rows() const { return rows_; }
@@ -94,21 +91,13 @@ class Overlay {
   [[nodiscard]] const std::vector<std::uint32_t>& get_write_log() const { return write_log_; }
 
  private:
-  // An assignment of unique columns that is not the first write of its row.
-  struct KeyWrite {
-    ColumnMask columns = 0;
-    // The row's key_operation_index and last_key_write before it.
-    std::uint32_t previous_operation_index = 0;
-    std::uint32_t previous_key_write = 0;
-  };
-
   const RowState* find_written_row(TableId table, ByteView key);
   void update_sorted_index();
   void clear_sorted_index();
 
   std::vector<RowState> rows_;
   std::vector<std::uint32_t> write_log_;
-  std::vector<KeyWrite> key_writes_;
+  std::vector<RowState> earlier_states_;  // Of the rows with unique keys that were written again.
   // Covers a prefix of `rows_`. Small transactions never build it.
   absl::btree_map<std::pair<TableId, ByteView>, std::uint32_t> sorted_index_;
 };

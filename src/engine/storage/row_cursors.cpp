@@ -81,30 +81,4 @@ void DigestCursor::add_unvisited_rows(ByteView write_set, std::int64_t sign) {
   });
 }
 
-bool ExpiryCursor::visit_expired_rows(const RowStore& store, Timestamp now, std::size_t row_limit,
-                                      Visitor visit) {
-  const TableStore* rows = seek_table(store, table_id_, cursor_, [](const TableStore& candidate) {
-    return !candidate.is_dropped() && candidate.get_table().expiry_column;
-  });
-  if (rows == nullptr) {
-    *this = {};
-    return false;
-  }
-  const Table& table = rows->get_table();
-  std::size_t row_count = 0;
-  std::vector<ValueView> primary_key;
-  rows->get_index().visit_rows(cursor_, [&](const Row& row) {
-    const ValueView expiry = table.layout.read_column(row.get_body().data(), *table.expiry_column);
-    if (!expiry.is_null() && expiry.get_timestamp() <= now) {
-      primary_key.clear();
-      for (const std::uint16_t column_index : table.key_columns) {
-        primary_key.push_back(table.layout.read_column(row.get_body().data(), column_index));
-      }
-      visit(table, primary_key);
-    }
-    return ++row_count < row_limit;
-  });
-  return true;
-}
-
 }  // namespace tessdb

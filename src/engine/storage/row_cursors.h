@@ -3,8 +3,6 @@
 // Cursors over all rows of a RowStore. They hold positions, not pointers, so the store may change
 // in any way between calls. A row that exists throughout is visited exactly once.
 
-#include <absl/functional/function_ref.h>
-
 #include "engine/storage/row_store.h"
 
 namespace tessdb {
@@ -49,21 +47,6 @@ class DigestCursor {
   TableCursor cursor_;
   std::uint64_t digest_ = 0;
   std::uint64_t row_count_ = 0;
-};
-
-// Cycles through the tables that have an expiry column.
-class ExpiryCursor {
- public:
-  using Visitor = absl::FunctionRef<void(const Table&, std::span<const ValueView> primary_key)>;
-
-  // Examines about `row_limit` rows of one table and visits those that expired at or before `now`.
-  // `visit` must not modify the store. Returns false at the end of a cycle.
-  bool visit_expired_rows(const RowStore& store, Timestamp now, std::size_t row_limit,
-                          Visitor visit);
-
- private:
-  TableId table_id_;
-  TableCursor cursor_;
 };
 
 }  // namespace tessdb

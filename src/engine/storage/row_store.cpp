@@ -199,6 +199,17 @@ const TableStore* RowStore::find_next_table(TableId id) const {
   return index < tables_.size() ? tables_[index].get() : nullptr;
 }
 
+std::vector<std::pair<TableId, Timestamp>> RowStore::list_due_tables(Timestamp now) const {
+  std::vector<std::pair<TableId, Timestamp>> due_tables;
+  for (const auto& table : tables_) {
+    const ExpiryIndex* index = table->find_expiry_index();
+    if (const auto time = index != nullptr ? index->find_oldest_due_time(now) : std::nullopt) {
+      due_tables.emplace_back(table->get_id(), *time);
+    }
+  }
+  return due_tables;
+}
+
 std::size_t RowStore::find_table_index(TableId id) const {
   return std::partition_point(tables_.begin(), tables_.end(),
                               [&](const auto& table) { return table->get_id() < id; }) -

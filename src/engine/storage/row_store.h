@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "engine/program/bound_program.h"
+#include "engine/records/write_set.h"
 #include "engine/storage/row_index.h"
-#include "engine/storage/write_set.h"
 
 namespace tessdb {
 
@@ -71,6 +71,9 @@ class RowStore {
   [[nodiscard]] const TableStore* find_table(TableId id) const { return find_mutable_table(id); }
   // Returns the table with the lowest ID >= `id`, be it dropped but not released, or null.
   [[nodiscard]] const TableStore* find_next_table(TableId id) const;
+
+  // Returns the tables that have rows which are due at `now`, with the time of the oldest.
+  [[nodiscard]] std::vector<std::pair<TableId, Timestamp>> list_due_tables(Timestamp now) const;
 
   // TableStore::get_write_schema_version for each table. One that is missing counts as written now.
   using WriteSchemaVersions = std::map<TableId, SchemaVersion>;

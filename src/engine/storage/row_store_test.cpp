@@ -294,28 +294,64 @@ TEST_F(RowStoreTest, ClearFreesMemoryIncrementally) {
   EXPECT_LE(store_.get_memory().get_allocated_bytes(), 4 * kMiB + 64 * kKiB);
 }
 
-TEST_F(RowStoreTest, ExpiryVisitsOnlyExpiredRows) {
-  change_catalog(CreateTable{{.name = "event",
-                              .columns = {{"id"}, {"expires_at", ValueType::kTimestamp}},
-                              .primary_key = {"id"},
-                              .expiry_column = "expires_at"}});
-  Program program;
-  program.insert("event", {-1});
-  for (int id = 0; id < 1000; ++id) {
-    program.insert("event", {id}).set("expires_at", Timestamp(std::chrono::seconds(id)));
+class ExpiryIndexTest : public RowStoreTest {
+ protected:
+  static Value make_time(int seconds) { return Timestamp(std::chrono::seconds(seconds)); }
+
+  std::vector<std::int64_t> list_due_ids(int seconds) {
+    const TableStore& rows = *store_.find_table((*store_.get_catalog().find_table("event"))->id);
+    std::vector<std::int64_t> ids;
+    const auto add_id = [&](const Row& row) {
+      ids.push_back(rows.get_table().layout.read_column(row.get_body().data(), 0).get_int64());
+      return ids.size() % 64 != 0;
+    };
+    for (std::optional<std::uint64_t> position = 0; position;) {
+      position = rows.find_expiry_index()->visit_due_rows(Timestamp(std::chrono::seconds(seconds)),
+                                                          *position, add_id);
+    }
+    std::ranges::sort(ids);
+    return ids;
   }
-  ASSERT_TRUE(database_.commit(program).is_ok());
-  const std::uint64_t row_count = store_.get_row_count();
-  ExpiryCursor cursor;
-  Program erasures;
-  const auto erase_row = [&](const Table& table, std::span<const ValueView> key) {
-    EXPECT_LE(key[0].get_int64(), 299);
-    erasures.erase(table.schema.name, {key[0]});
-  };
-  while (cursor.visit_expired_rows(store_, Timestamp(std::chrono::seconds(299)), 64, erase_row)) {
+};
+
+TEST_F(ExpiryIndexTest, FollowsEveryKindOfWrite) {
+  change_catalog(CreateTable{
+      {.name = "event",
+       .columns = {{"id"}, {"expires_at", ValueType::kTimestamp}, {"note", ValueType::kText}},
+       .primary_key = {"id"},
+       .expiry_column = "expires_at"}});
+  std::mt19937 random(1);
+  std::map<std::int64_t, std::optional<int>> seconds_by_id;
+  for (int step = 0; step < 20'000; ++step) {
+    const std::int64_t id = random() % 1000;
+    const auto seconds =
+        random() % 8 == 0 ? std::nullopt : std::optional<int>(2 * (random() % 50) - 10);
+    const Value time = seconds ? make_time(*seconds) : Value();
+    const std::string note(random() % 3, 'x');
+    Program program;
+    if (!seconds_by_id.contains(id)) {
+      program.insert("event", {id}).set("expires_at", time).set("note", note);
+      seconds_by_id[id] = seconds;
+    } else if (random() % 4 == 0) {
+      program.erase("event", {id});
+      seconds_by_id.erase(id);
+    } else if (random() % 3 == 0) {
+      program.update("event", {id}).set("note", note);
+    } else {
+      program.update("event", {id}).set("expires_at", time).set("note", note);
+      seconds_by_id[id] = seconds;
+    }
+    ASSERT_TRUE(database_.commit(program).is_ok());
   }
-  ASSERT_TRUE(database_.commit(erasures).is_ok());
-  EXPECT_EQ(store_.get_row_count(), row_count - 300);
+  for (const int now : {1, 41, 201}) {
+    std::vector<std::int64_t> expected;
+    for (const auto& [id, seconds] : seconds_by_id) {
+      if (seconds && *seconds <= now) {
+        expected.push_back(id);
+      }
+    }
+    EXPECT_EQ(list_due_ids(now), expected);
+  }
 }
 
 }  // namespace

@@ -5,9 +5,9 @@
 
 #include <array>
 
+#include "engine/records/write_set.h"
 #include "engine/storage/ordered_index.h"
 #include "engine/storage/row_allocator.h"
-#include "engine/storage/write_set.h"
 
 namespace tessdb {
 

@@ -25,6 +25,49 @@ bool decode_column_writes(ByteView payload, const RowLayout& layout, ColumnWrite
   return decoder.is_ok();
 }
 
+// Applies the usual update, which changes no size, no null flag and no expiry time, without
+// decoding its values. Returns false, without an effect, for any other or a malformed `payload`.
+[[gnu::flatten]] bool replace_column_bytes(const Table& table, char* body, ByteView payload,
+                                           Buffer* undo) {
+  struct Replacement {
+    char* stored;
+    const char* source;
+    std::size_t size;
+  };
+  std::array<Replacement, 16> replacements;
+  std::size_t count = 0;
+  const std::size_t column_count =
+      std::min(RowLayout::get_stored_column_count(body), table.layout.get_column_count());
+  Decoder decoder(payload);
+  for (std::size_t min_index = 0; !decoder.get_remainder().empty(); ++count) {
+    const auto index = decoder.read<std::uint8_t>();
+    const auto type = decoder.read<ValueType>();
+    if (index < min_index || index >= column_count || index == table.expiry_column ||
+        count == replacements.size()) {
+      return false;
+    }
+    const std::span<char> stored = table.layout.find_replaceable_bytes(body, index, type);
+    const ByteView bytes =
+        decoder.read_bytes(is_word_type(type) ? sizeof(std::int64_t) : decoder.read_varint());
+    if (stored.empty() || stored.size() != bytes.size()) {
+      return false;
+    }
+    replacements[count] = {stored.data(), bytes.data(), bytes.size()};
+    min_index = index + 1;
+  }
+  if (undo != nullptr) {
+    char* inverse = undo->extend(payload.size());
+    store_bytes(inverse, payload);
+    for (const auto& [stored, source, size] : std::span(replacements).first(count)) {
+      store_bytes(inverse + (source - payload.data()), {stored, size});
+    }
+  }
+  for (const auto& [stored, source, size] : std::span(replacements).first(count)) {
+    store_bytes(stored, {source, size});
+  }
+  return true;
+}
+
 template <typename IndexType, typename... Arguments>
 std::optional<IndexType> create_index_if(bool is_needed, Arguments&&... arguments) {
   if (!is_needed) {
@@ -50,13 +93,20 @@ TableStore::TableStore(std::shared_ptr<const Table> table, RowMemory& memory,
           create_index_if<OrderedIndex>(table->is_ordered(), memory.get_allocators().pinned)),
       index_(choose_index(ordered_index_, hash_index_)),
       lookup_index_(choose_index(hash_index_, ordered_index_)),
+      expiry_index_(table->expiry_column
+                        ? std::make_unique<ExpiryIndex>(*table, memory.get_allocators().pinned)
+                        : nullptr),
       indexes_(index_, memory.get_index_blocks(), index_bytes),
       stripes_(memory.get_stripe_bytes()) {
   set_table(std::move(table));
 }
 
 void TableStore::set_table(std::shared_ptr<const Table> table) {
+  TESSDB_CHECK(table_ == nullptr || table_->expiry_column == table->expiry_column);
   table_ = std::move(table);
+  if (expiry_index_ != nullptr) {
+    expiry_index_->set_table(*table_);
+  }
   indexes_.set_table(*table_, row_count_ > 0);
   is_dropped_ = false;
 }
@@ -171,14 +221,22 @@ inline Row* TableStore::put_row(Row* row) {
   if (&lookup_index_ != &index_) {
     lookup_index_.put_row(row);
   }
-  return index_.put_row(row);
+  Row* replaced = index_.put_row(row);
+  if (expiry_index_ != nullptr) {
+    expiry_index_->replace_row(replaced, row);
+  }
+  return replaced;
 }
 
 inline Row* TableStore::remove_row(ByteView key) {
   if (&lookup_index_ != &index_) {
     lookup_index_.remove_row(key);
   }
-  return index_.remove_row(key);
+  Row* removed = index_.remove_row(key);
+  if (expiry_index_ != nullptr) {
+    expiry_index_->replace_row(removed, nullptr);
+  }
+  return removed;
 }
 
 inline Row* TableStore::create_row(ByteView key, std::size_t body_size) {
@@ -186,13 +244,13 @@ inline Row* TableStore::create_row(ByteView key, std::size_t body_size) {
       Row{0, static_cast<std::uint32_t>(key.size()), static_cast<std::uint32_t>(body_size)};
   store_bytes(reinterpret_cast<char*>(row + 1), key);
   ++row_count_;
-  logical_bytes_ += get_logical_row_size(key.size(), body_size);
+  logical_bytes_ += get_logical_row_size(*table_, key.size(), body_size);
   return row;
 }
 
 inline void TableStore::destroy_row(Row* row) {
   --row_count_;
-  logical_bytes_ -= get_logical_row_size(row->key_size, row->body_size);
+  logical_bytes_ -= get_logical_row_size(*table_, row->key_size, row->body_size);
   allocator_.deallocate(row);
 }
 
@@ -220,14 +278,24 @@ TableStore::RowChange TableStore::replace_row(const RowWrite& write, RowVersion 
   return change;
 }
 
-[[gnu::flatten]] TableStore::RowChange TableStore::update_row(const RowWrite& write,
-                                                              RowVersion version, Buffer* undo) {
+TableStore::RowChange TableStore::update_row(const RowWrite& write, RowVersion version,
+                                             Buffer* undo) {
+  Row* row = lookup_index_.find_row(write.key);
+  if (row != nullptr && replace_column_bytes(*table_, row->get_mutable_body(), write.payload, undo))
+      [[likely]] {
+    return {std::exchange(row->version, version), WriteKind::kUpdate};
+  }
+  return update_columns(row, write, version, undo);
+}
+
+[[gnu::flatten]] TableStore::RowChange TableStore::update_columns(Row* row, const RowWrite& write,
+                                                                  RowVersion version,
+                                                                  Buffer* undo) {
   const RowLayout& layout = table_->layout;
   ColumnWrites columns;
   if (!decode_column_writes(write.payload, layout, columns)) {
     return {.is_malformed = true};
   }
-  Row* row = lookup_index_.find_row(write.key);
   if (row == nullptr) {
     return {};
   }
@@ -249,8 +317,17 @@ TableStore::RowChange TableStore::replace_row(const RowWrite& write, RowVersion 
     change.inverse_kind = WriteKind::kPut;
   }
   if (keeps_size) {
+    const bool writes_expiry =
+        expiry_index_ != nullptr &&
+        std::ranges::count(columns, table_->expiry_column, &ColumnWrite::column_index) > 0;
+    if (writes_expiry) [[unlikely]] {
+      expiry_index_->replace_row(row, nullptr);
+    }
     for (const auto& [index, value] : columns) {
       layout.overwrite_column(body, index, value);
+    }
+    if (writes_expiry) [[unlikely]] {
+      expiry_index_->replace_row(nullptr, row);
     }
   } else {
     row = resize_row(*row, {columns.data(), columns.size()});

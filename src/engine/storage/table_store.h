@@ -3,12 +3,13 @@
 #include <memory>
 #include <vector>
 
+#include "engine/records/write_set.h"
+#include "engine/storage/expiry_index.h"
 #include "engine/storage/hash_index.h"
 #include "engine/storage/ordered_index.h"
 #include "engine/storage/row_memory.h"
 #include "engine/storage/stripe_table.h"
 #include "engine/storage/table_indexes.h"
-#include "engine/storage/write_set.h"
 
 namespace tessdb {
 
@@ -16,6 +17,14 @@ namespace tessdb {
 // header and padding, the Row header and an index entry at the lowest load after a split.
 constexpr std::int64_t get_logical_row_size(std::size_t key_size, std::size_t body_size) {
   return static_cast<std::int64_t>(key_size + body_size) + 72;
+}
+
+// The same with the entry of the ExpiryIndex. That counts even for a null, so an update never adds
+// it.
+inline std::int64_t get_logical_row_size(const Table& table, std::size_t key_size,
+                                         std::size_t body_size) {
+  return get_logical_row_size(key_size, body_size) +
+         (table.expiry_column ? ExpiryIndex::kEntryBytes : 0);
 }
 
 // The rows of one table in one partition. Destruction frees the index but not the rows.
@@ -39,6 +48,10 @@ class TableStore final : private BlockOwner {
   [[nodiscard]] const std::optional<OrderedIndex>& get_ordered_index() const {
     return ordered_index_;
   }
+  // Returns null unless rows of the table can expire now.
+  [[nodiscard]] const ExpiryIndex* find_expiry_index() const {
+    return is_dropped_ || table_->schema.restore_id != 0 ? nullptr : expiry_index_.get();
+  }
   [[nodiscard]] const TableIndexes& get_indexes() const { return indexes_; }
   TableIndexes& get_indexes() { return indexes_; }
   [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
@@ -46,7 +59,8 @@ class TableStore final : private BlockOwner {
 
   [[nodiscard]] bool is_dropped() const { return is_dropped_; }
   void set_dropped() { is_dropped_ = true; }
-  // Ends the dropped state. Precondition: no row stores a column that `table` lacks.
+  // Ends the dropped state. Precondition: no row stores a column that `table` lacks, and `table`
+  // has the same expiry column.
   void set_table(std::shared_ptr<const Table> table);
 
   [[nodiscard]] const Row* find_row(ByteView key) const { return lookup_index_.find_row(key); }
@@ -120,6 +134,9 @@ class TableStore final : private BlockOwner {
   RowChange change_row(const RowWrite& write, RowVersion version, Buffer* undo);
   RowChange replace_row(const RowWrite& write, RowVersion version, Buffer* undo);
   RowChange update_row(const RowWrite& write, RowVersion version, Buffer* undo);
+  // The general case of update_row. `row` is the stored one, or null.
+  [[gnu::noinline]] RowChange update_columns(Row* row, const RowWrite& write, RowVersion version,
+                                             Buffer* undo);
   [[gnu::noinline]] Row* resize_row(const Row& row, std::span<const ColumnWrite> columns);
 
   TableId id_;
@@ -129,6 +146,7 @@ class TableStore final : private BlockOwner {
   RowIndex& index_;         // The ordered one, if any.
   RowIndex& lookup_index_;  // The hashed one, if any.
   std::shared_ptr<const Table> table_;
+  std::unique_ptr<ExpiryIndex> expiry_index_;
   TableIndexes indexes_;
   RowVersion last_write_version_ = 0;
   RowVersion untracked_version_ = 0;

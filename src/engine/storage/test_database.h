@@ -113,9 +113,10 @@ class TestDatabase {
       std::string new_rows;
       for (const RowAccess& access : output.missing_accesses) {
         Executor& executor = executors[access.partition.value];
-        TESSDB_RETURN_IF_ERROR(executor.fetch_rows(stores[access.partition.value],
-                                                   encode_to_string(access), version, memory_limit,
-                                                   fetch_budget));
+        const std::string encoded = encode_to_string(access);
+        const RowAccess received = decode<RowAccess>(encoded).value();
+        TESSDB_RETURN_IF_ERROR(executor.fetch_rows(stores[access.partition.value], {&received, 1},
+                                                   version, memory_limit, fetch_budget));
         new_rows += executor.get_output().results.get_view();
       }
       fetched_rows += new_rows;

@@ -22,7 +22,7 @@ std::int64_t append_put(const Table& table, ByteView key, std::span<const ValueV
   }
   table.layout.write_body(values,
                           begin_row_write(write_set, WriteKind::kPut, table.id, key, body_size));
-  return get_logical_row_size(key.size(), body_size);
+  return get_logical_row_size(table, key.size(), body_size);
 }
 
 // Returns the size of `row` if it stores its first `column_count` columns.
@@ -70,7 +70,7 @@ std::int64_t append_update(const RowState& row, ColumnMask known_columns, Execut
   if (is_resized) {
     state.evaluator.consume_steps(row.stored->body_size / kCopiedBytesPerStep);
   }
-  return get_logical_row_size(row.key.size(), body_size);
+  return get_logical_row_size(*row.table, row.key.size(), body_size);
 }
 
 // Returns what the write of `row` adds to its table's indexes. It also charges the predicates,
@@ -110,7 +110,7 @@ std::int64_t append_update(const RowState& row, ColumnMask known_columns, Execut
 void add_write(const RowState& row, ColumnMask known_columns, ExecutionState& state,
                ExecutionOutput& output) {
   if (row.stored != nullptr) {
-    output.memory_growth -= get_logical_row_size(row.key.size(), row.stored->body_size);
+    output.memory_growth -= get_logical_row_size(*row.table, row.key.size(), row.stored->body_size);
   }
   if (row.values != nullptr) {
     const std::span values(row.values, row.table->layout.get_column_count());
@@ -137,9 +137,9 @@ void add_index_changes(const CompiledProgram& program, const RowState& row, Exec
     const bool is_backfill = !unique_key.is_ready && row.assigned_columns == 0 &&
                              program.operations[row.operation_index].backfilled_key.value_or(
                                  unique_key.index->id) == unique_key.index->id;
-    if (!is_backfill && std::ranges::all_of(unique_key.columns, [&](std::uint16_t index) {
-          return old_image.get_column(index) == new_image.get_column(index);
-        })) {
+    const std::optional<std::uint32_t> operation_index =
+        is_backfill ? row.operation_index : state.overlay.find_key_change(row, unique_key);
+    if (!operation_index) {
       continue;
     }
     for (const bool is_insert : {false, true}) {
@@ -162,10 +162,8 @@ void add_index_changes(const CompiledProgram& program, const RowState& row, Exec
           {{unique_key.index->id, arena.copy_bytes(state.key.get_view())},
            is_insert,
            arena.copy_bytes(row.key),
-           state.overlay.find_key_operation(row, unique_key),
-           program.requires_dry_run &&
-               (program.operations[row.key_operation_index].defers_unique_checks ||
-                !program.checked_unique_keys.contains(unique_key.index->id))});
+           *operation_index,
+           program.operations[*operation_index].defers_unique_checks});
     }
   }
 }

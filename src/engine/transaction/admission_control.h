@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/overload_detector.h"
@@ -28,6 +29,11 @@ struct AdmissionWaiter
 // A window is a constant plus the number of answers in the last target delay. By Little's law it
 // is never full while answers take less than that delay, and otherwise keeps the other workers busy
 // with a backlog of that length. The constant makes the senders converge on equal shares.
+//
+// The target has two parts. The *queue delay* is `target_queue_delay`, or less for a worker that
+// gets many answers. The *transit delay* is what no backlog causes: the network, the backups, and
+// hosts that withhold a core. It is learned from the answers between workers that have idle time,
+// and fades while either is saturated.
 class AdmissionControl {
   struct Window;
 
@@ -61,6 +67,19 @@ class AdmissionControl {
   // Precedes all other calls. Waiters follow their target to its new primary.
   void install_view(const View& view);
 
+  // Measures the worker's utilization. Call it in each poll.
+  void update_utilization(TimePoint now) {
+    if (now >= utilization_start_time_ + kUtilizationPeriod) [[unlikely]] {
+      finish_utilization_period(now);
+    }
+  }
+  // Returns true if the worker has recently waited for input, so it has no backlog.
+  [[nodiscard]] bool has_idle_time() const { return has_idle_time_; }
+  // Returns the mean time until `partition` answers, while neither worker is saturated.
+  [[nodiscard]] Duration get_transit_delay(PartitionId partition) const {
+    return window_by_partition_[partition.value]->transit_delay;
+  }
+
   // Returns false while the worker should read no further request. A stalled worker does not count,
   // so it never stops the transactions that do not need it.
   [[nodiscard]] bool accepts_requests(TimePoint now) const;
@@ -74,7 +93,10 @@ class AdmissionControl {
   Permit acquire_permit(PartitionId partition) {
     return Permit(*window_by_partition_[partition.value]);
   }
-  void record_answer(Permit permit, TimePoint send_time, TimePoint now);
+  // `has_idle_time` is that of the permit's worker, or absent if another worker has answered for
+  // it.
+  void record_answer(Permit permit, TimePoint send_time, std::optional<bool> has_idle_time,
+                     TimePoint now);
 
   void add_waiter(AdmissionWaiter& waiter);
   // Removes each waiter whose window has capacity, and calls resume(waiter, is_admitted). That
@@ -95,6 +117,8 @@ class AdmissionControl {
   }
 
  private:
+  static constexpr Duration kUtilizationPeriod = 20ms;
+
   using WaiterList =
       boost::intrusive::list<AdmissionWaiter, boost::intrusive::constant_time_size<false>>;
 
@@ -104,11 +128,13 @@ class AdmissionControl {
     double recent_answer_count = 0;  // As of `last_answer_time`, so a pause does not lower it.
     TimePoint last_answer_time;
     Duration shortest_round_trip = Duration::max();
+    Duration transit_delay{};
     Duration target_delay{};
     WaiterList waiters;
     OverloadDetector::QueueHistory history;
   };
 
+  void finish_utilization_period(TimePoint now);
   [[nodiscard]] bool has_capacity(const Window& window) const {
     return window.outstanding_count < min_window_size_ + window.recent_answer_count;
   }
@@ -120,6 +146,11 @@ class AdmissionControl {
   std::uint32_t total_outstanding_count_ = 0;
   OverloadDetector overload_;
   bool may_have_waiters_ = false;
+  bool has_idle_time_ = false;
+  Duration queue_delay_ = context_.config.transaction.target_queue_delay;
+  std::uint32_t period_answer_count_ = 0;  // Since `utilization_start_time_`.
+  TimePoint utilization_start_time_ = TimePoint::min();
+  Duration initial_busy_time_{};  // At `utilization_start_time_`.
 };
 
 }  // namespace tessdb

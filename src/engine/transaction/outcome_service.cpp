@@ -39,7 +39,7 @@ std::uint64_t hash_identity(const WriteIdentity& identity) {
 }
 
 bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& identity,
-                                 Epoch last_seen_epoch) {
+                                 Epoch last_seen_epoch, const TransactionAge* age) {
   WorkerEnvironment& environment = primary_.environment;
   const SequenceOutcomes* session = primary_.state.get_outcomes().find_session(identity.session);
   if (session != nullptr) [[likely]] {
@@ -59,9 +59,10 @@ bool OutcomeService::admit_write(Requesters requesters, const WriteIdentity& ide
                    primary_.state.get_epoch()));
     return false;
   }
-  if (!environment.epochs.write_refusal.is_ok()) [[unlikely]] {
+  if (!environment.write_admission.get_refusal().is_ok() &&
+      !(age != nullptr && environment.admit_remote_write(*age))) [[unlikely]] {
     environment.refuse_requests(requesters, RefusalReason::kNotServing,
-                                environment.epochs.write_refusal);
+                                environment.write_admission.get_refusal());
     return false;
   }
   if (last_seen_epoch > primary_.state.get_epoch()) [[unlikely]] {
@@ -131,16 +132,17 @@ void OutcomeService::append_decision(const Commit& commit, ByteView write_set,
                                      const OutcomeRecord& outcome) {
   DecisionRecord decision{
       .attempt = commit.attempt, .prepares = commit.prepares, .write_set = write_set};
-  remote_effects_.clear();
+  Buffer& remote_effects = primary_.scratch.remote_effects;
+  remote_effects.clear();
   if (commit.attempt.initiator) {
-    encode(remote_effects_, RemoteEffects{commit.remote_writes}, outcome);
+    encode(remote_effects, RemoteEffects{commit.remote_writes}, outcome);
   } else {
     decision.outcome = outcome;
     if (!commit.remote_writes.empty()) {
-      encode(remote_effects_, RemoteEffects{commit.remote_writes});
+      encode(remote_effects, RemoteEffects{commit.remote_writes});
     }
   }
-  decision.remote_effects = remote_effects_.get_view();
+  decision.remote_effects = remote_effects.get_view();
   decisions_.commit_attempt(decision);
   primary_.environment.metrics.multi_partition_commits.add(outcome.is_committed ? 1 : 0);
 }
@@ -151,13 +153,11 @@ void OutcomeService::send_decided_reply(Requesters requesters, Epoch epoch, Byte
   for (Requester requester : requesters) {
     // A lost decision can arrive long after writes have stopped because a recovery may discard
     // them.
-    requester.waits_for_durability |= !environment.epochs.write_refusal.is_ok() &&
+    requester.waits_for_durability |= !environment.write_admission.get_refusal().is_ok() &&
                                       environment.now - requester.arrival_time > kMaxDecisionDelay;
-    // The backups may have relayed the handoff and the decision on the losing side of a split.
-    queue_write_replies({&requester, 1}, epoch, body,
-                        primary_.log.has_excluded_split_since(requester.arrival_time)
-                            ? primary_.log.get_confirmed_barrier()
-                            : primary_.log.request_barrier());
+    // The backups may have relayed the handoff and the decision on the losing side of a split,
+    // which Requester::release_number excludes.
+    queue_write_replies({&requester, 1}, epoch, body, primary_.log.get_confirmed_barrier());
   }
 }
 
@@ -221,9 +221,9 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
   ErrorCode outcome = ErrorCode::kExpired;
   const SequenceOutcomes* session = outcomes.find_session(request.session);
   // A backup has the writes of its cluster, but not their outcomes.
-  const bool may_be_in_backup =
-      session == nullptr && primary_.state.get_catalog().has_restored_data() &&
-      !has_cluster_tag(request.session, primary_.environment.view.cluster_id);
+  const bool may_be_in_backup = session == nullptr &&
+                                primary_.state.get_catalog().has_restored_data() &&
+                                !has_cluster_tag(request.session, primary_.environment.view);
   if (!outcomes.is_expired(request.session) && !may_be_in_backup) {
     const std::optional<bool> is_committed =
         session != nullptr ? session->find_outcome(request.sequence) : std::nullopt;
@@ -261,9 +261,9 @@ bool OutcomeService::is_session_closed(const SessionId& session, std::uint32_t s
 
 Status OutcomeService::check_epoch_announced(Epoch epoch) const {
   // A client may learn the next epoch before this worker does, which must not delay its commit.
-  Epoch limit = std::max(primary_.environment.epochs.announced,
-                         {primary_.state.get_epoch().generation,
-                          get_epoch_offset(primary_.environment.view.cluster_id) + 1});
+  Epoch limit =
+      std::max(primary_.environment.epochs.announced,
+               get_first_epoch(primary_.environment.view, primary_.state.get_epoch().generation));
   ++limit.number;
   if (epoch <= primary_.state.get_epoch() ||
       (epoch <= limit && epoch.generation == primary_.state.get_epoch().generation)) {
@@ -348,9 +348,10 @@ void OutcomeService::repeat_reply(Requesters requesters, const WriteIdentity& id
 }
 
 ByteView OutcomeService::encode_reply_body(const ReplyContent& result) {
-  reply_body_.clear();
-  encode(reply_body_, result.failure, result.read_set, TrailingBytes{get_results(result)});
-  return reply_body_.get_view();
+  Buffer& body = primary_.scratch.reply_body;
+  body.clear();
+  encode(body, result.failure, result.read_set, TrailingBytes{get_results(result)});
+  return body.get_view();
 }
 
 void OutcomeService::queue_write_replies(Requesters requesters, Epoch epoch, ByteView body,

@@ -29,8 +29,10 @@ class OutcomeService {
       : primary_(primary), decisions_(decisions) {}
 
   // Returns true if the write may execute now, after advancing to `last_seen_epoch`. Otherwise
-  // answers `requesters` with the ID's earlier outcome or with a refusal.
-  bool admit_write(Requesters requesters, const WriteIdentity& identity, Epoch last_seen_epoch);
+  // answers `requesters` with the ID's earlier outcome or with a refusal. With an `age`, it may get
+  // the turn of the worker's WriteAdmission.
+  bool admit_write(Requesters requesters, const WriteIdentity& identity, Epoch last_seen_epoch,
+                   const TransactionAge* age = nullptr);
   // Returns true if the partition has `schema_version`. Otherwise refuses `requesters`.
   bool admit_schema_version(Requesters requesters, SchemaVersion schema_version);
 
@@ -54,10 +56,6 @@ class OutcomeService {
                                const ReplyContent& result, RowVersion read_version);
 
   void handle_outcome_request(const Requester& requester, const OutcomeRequest& request);
-  void release_scratch_memory() {
-    reply_body_.clear_and_shrink(kMaxIdleScratchBytes);
-    remote_effects_.clear_and_shrink(kMaxIdleScratchBytes);
-  }
 
  private:
   // Returns true if no other partition is deciding the ID. Otherwise refuses `requesters`.
@@ -86,8 +84,6 @@ class OutcomeService {
 
   PrimaryPartition& primary_;
   DecisionService& decisions_;
-  Buffer reply_body_;
-  Buffer remote_effects_;
 };
 
 }  // namespace tessdb

@@ -75,7 +75,8 @@ void PartitionServer::handle_message(const StepRequest& step) {
 }
 
 void PartitionServer::handle_message(const Handoff& handoff) {
-  if (is_backlogged() || handoff.attempt.term > primary_.log.get_term()) [[unlikely]] {
+  if (is_backlogged() || handoff.attempt.term > primary_.log.get_term() ||
+      !primary_.environment.admit_message(handoff)) [[unlikely]] {
     decline_handoff(primary_.environment, handoff);
   } else {
     coordinator_.handle_handoff(handoff);
@@ -84,8 +85,10 @@ void PartitionServer::handle_message(const Handoff& handoff) {
 
 // The initiator of a handoff must learn the decision: a retry could report a commit as a failure.
 void PartitionServer::handle_message(const Resolution& resolution) {
-  participant_.handle_resolution(resolution);
-  coordinator_.handle_resolution(resolution);
+  if (primary_.environment.admit_message(resolution)) {
+    participant_.handle_resolution(resolution);
+    coordinator_.handle_resolution(resolution);
+  }
 }
 
 void PartitionServer::resolve_from_seals() {
@@ -123,13 +126,20 @@ bool PartitionServer::handle_request(const Requester& requester, const Message& 
              message, [&](const auto& request) { scans_.open_scan(requester, request); }) ||
          dispatch_message<ScanPageRequest>(
              message, [&](const auto& request) { scans_.request_page(requester, request); }) ||
+         dispatch_message<SliceRequest>(message,
+                                        [&](const auto& request) {
+                                          slices_.handle_request(requester, request,
+                                                                 message.payload);
+                                        }) ||
          dispatch_message<DigestRequest>(message,
                                          [&](const auto&) { digests_.add_request(requester); });
 }
 
 void PartitionServer::handle_notification(const Message& message) {
   if (dispatch_message<CommitAcknowledgement>(message, [&](const auto& acknowledgement) {
-        decisions_.handle_acknowledgement(acknowledgement);
+        if (primary_.environment.admit_message(acknowledgement)) {
+          decisions_.handle_acknowledgement(acknowledgement);
+        }
       })) [[likely]] {
     return;
   }
@@ -149,6 +159,12 @@ void PartitionServer::handle_notification(const Message& message) {
       message, [&](const auto& reply) { digests_.handle_reply(message.sender.node, reply); });
   dispatch_message<CloseScan>(message,
                               [&](const auto& close) { scans_.close_scan(close.scan_id); });
+  dispatch_message<ReleaseLeases>(
+      message, [&](const auto& release) { primary_.leases.release_leases(release.owner); });
+  if (message.role >= Role::kGateway) {
+    dispatch_message<RenewSlices>(
+        message, [&](const auto& renewal) { slices_.renew_slices(renewal.owner); });
+  }
   scans_.handle_epoch_message(message);
   seal_holder_.handle_message(message);
   seal_extender_.handle_message(message);
@@ -187,12 +203,10 @@ void PartitionServer::answer_status_request(const CommitStatusRequest& request) 
 
 void PartitionServer::handle_epoch_update() {
   epoch_logger_.advance_to_announced_epoch();
-  // Each partition would otherwise keep several copies of its largest request.
-  primary_.record_buffer.clear_and_shrink(kMaxIdleScratchBytes);
-  batch_.release_scratch_memory();
-  decisions_.release_scratch_memory();
-  outcomes_.release_scratch_memory();
-  participant_.release_scratch_memory();
+  subscription_reporter_.report_changes();
+  if (primary_.id == PartitionId{0} && primary_.state.get_catalog().needs_char_migration()) {
+    primary_.environment.context.process.request_char_migration();
+  }
 }
 
 void PartitionServer::handle_link_failure(Endpoint peer) {
@@ -218,6 +232,7 @@ void PartitionServer::refuse_all(RefusalReason reason, const Status& status) {
   coordinator_.refuse_all(reason, status);
   scans_.refuse_all(reason, status);
   digests_.refuse_all(reason, status);
+  slices_.refuse_all(reason, status);
   primary_.environment.refuse_requests(std::exchange(catalog_requesters_, {}), reason, status);
   primary_.replies.interrupt_requests(status);
 }
@@ -228,8 +243,8 @@ TimePoint PartitionServer::poll() {
   if (primary_.environment.now >= seal_retry_time_) [[unlikely]] {
     resolve_from_seals();
   }
-  const TimePoint wake_time =
-      std::min({row_expirer_.poll(), poll_coordinator(), status_poller_.poll(), decisions_.poll()});
+  const TimePoint wake_time = std::min({row_expirer_.poll(), slices_.poll(), poll_coordinator(),
+                                        status_poller_.poll(), decisions_.poll()});
   epoch_logger_.close_epochs(decisions_);
   answer_catalog_requests();
   return std::min({wake_time, scans_.poll(), digests_.poll(), seal_holder_.poll(),
@@ -258,7 +273,7 @@ void PartitionServer::start_schema_change(const Requester& requester,
                                           const SchemaChangeRequest& request,
                                           std::string_view user) {
   if (const std::optional<CatalogChange> change = decode<CatalogChange>(request.change.bytes)) {
-    spdlog::info("schema change requested by {}: {}",
+    spdlog::info("audit: schema change requested by {}: {}",
                  requester.endpoint.is_client()
                      ? fmt::format("user {}", user)
                      : fmt::format("a client of node {}", requester.endpoint.node),
@@ -279,13 +294,14 @@ void PartitionServer::answer_catalog_requests() {
 }
 
 TimePoint PartitionServer::poll_coordinator() {
-  // A timer can wake waiters, and a resumed waiter can set a timer.
+  primary_.leases.poll(primary_.environment.now, [&] { resume_woken_waiters(); });
+  // A timer can wake waiters, and a resumed waiter can set a timer or take a lease.
   TimePoint wake_time = coordinator_.poll();
   while (primary_.waiters.has_woken_waiters()) {
     resume_woken_waiters();
     wake_time = coordinator_.poll();
   }
-  return wake_time;
+  return std::min(wake_time, primary_.leases.update_poll_time(primary_.environment.now));
 }
 
 void PartitionServer::resume_woken_waiters() {

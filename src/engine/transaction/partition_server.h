@@ -6,6 +6,7 @@
 #include "engine/transaction/maintenance/scan_service.h"
 #include "engine/transaction/maintenance/seal_extender.h"
 #include "engine/transaction/maintenance/seal_holder.h"
+#include "engine/transaction/maintenance/subscription_reporter.h"
 #include "engine/transaction/participant/participant.h"
 #include "engine/transaction/request_batch.h"
 #include "engine/transaction/status_poller.h"
@@ -38,7 +39,11 @@ class PartitionServer {
   void prefetch_for(const Handoff& handoff, RowPrefetcher& prefetcher) const;
   void prefetch_for(const Resolution& resolution, RowPrefetcher& prefetcher) const;
   void handle_message(const StepRequest& step);
-  void handle_message(const Vote& vote) { coordinator_.handle_vote(vote); }
+  void handle_message(const Vote& vote) {
+    if (primary_.environment.admit_message(vote)) {
+      coordinator_.handle_vote(vote);
+    }
+  }
   void handle_message(const Handoff& handoff);
   void handle_message(const Resolution& resolution);
   void resume_woken_waiters();
@@ -56,6 +61,7 @@ class PartitionServer {
   // Returns the time of the next call.
   TimePoint poll();
 
+  [[nodiscard]] std::chrono::microseconds get_expiry_lag() const { return row_expirer_.get_lag(); }
   [[nodiscard]] Duration get_oldest_prepare_age() const {
     return status_poller_.get_oldest_prepare_age();
   }
@@ -87,13 +93,15 @@ class PartitionServer {
   OutcomeService outcomes_{primary_, decisions_};
   HandoffRegistry handoffs_{primary_};
   Coordinator coordinator_{{primary_, outcomes_, decisions_, handoffs_}};
-  Participant participant_{primary_};
+  SliceService slices_{primary_};
+  Participant participant_{primary_, slices_};
   StatusPoller status_poller_{primary_, coordinator_, decisions_};
   RequestBatch batch_{primary_, outcomes_, coordinator_};
   ScanService scans_{primary_, outcomes_};
   DigestService digests_{primary_};
   SealHolder seal_holder_{primary_};
   SealExtender seal_extender_{primary_};
+  SubscriptionReporter subscription_reporter_{primary_};
   TimePoint seal_retry_time_ = kNever;
   RowExpirer row_expirer_{primary_, coordinator_};
   std::vector<std::pair<Endpoint, HintRequest>> hint_requests_;  // Since the last poll.

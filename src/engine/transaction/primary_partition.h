@@ -1,7 +1,7 @@
 #pragma once
 
 #include "engine/partition/partition_state.h"
-#include "engine/transaction/participant/lock_waiters.h"
+#include "engine/transaction/participant/lease_table.h"
 #include "engine/transaction/reply_queue.h"
 #include "engine/transaction/worker_memory.h"
 
@@ -26,15 +26,16 @@ struct PrimaryPartition {
   // Appends `record` to the log, which applies it to `state`.
   template <typename Record>
   LogPosition append_record(const Record& record) {
-    record_buffer.clear();
-    encode(record_buffer, record);
-    return log.append_record(Record::kType, record_buffer.get_view());
+    scratch.record.clear();
+    encode(scratch.record, record);
+    return log.append_record(Record::kType, scratch.record.get_view());
   }
 
   // Does nothing if the partition has reached `epoch`.
   void advance_epoch(Epoch epoch) {
     if (epoch > state.get_epoch()) [[unlikely]] {
-      append_record(EpochAdvanceRecord{epoch});
+      const Timestamp time = environment.get_cluster_time().value_or(Timestamp());
+      append_record(EpochAdvanceRecord{epoch, time.time_since_epoch() / 1us});
     }
   }
 
@@ -42,13 +43,21 @@ struct PrimaryPartition {
   [[nodiscard]] bool can_start_large_request(bool is_write) const {
     return replies.get_queued_bytes() <= environment.settings.pending_reply_bytes / 2 &&
            !(is_write && (log.has_backlog() ||
-                          !environment.write_turn.admit_large_write(
-                              environment.epochs, environment.has_log_backlog(), environment.now)));
+                          !environment.write_admission.admit_large_write(environment.now)));
   }
 
   // Small writes are not refused for the large records in the log, so those need their own check.
   [[nodiscard]] bool can_log_write(std::size_t byte_count) const {
-    return byte_count <= kMaxSmallMessageSize || !environment.is_log_full();
+    return byte_count <= kMaxSmallMessageSize || !environment.write_admission.is_log_full();
+  }
+
+  [[nodiscard]] LeaseTable::Requester make_lease_requester(const LeaseClaim& claim,
+                                                           const TransactionAge& age,
+                                                           bool blocks_others) const {
+    const Duration total_age =
+        environment.now.time_since_epoch() +
+        (environment.age_clock_offset_microseconds - age.start_microseconds) * 1us;
+    return {claim, age, blocks_others, total_age - claim.get_lease_age()};
   }
 
   WorkerEnvironment& environment;
@@ -57,7 +66,8 @@ struct PrimaryPartition {
   PrimaryLog& log;
   ReplyQueue replies;
   LockWaiters waiters;
-  Buffer& record_buffer = environment.record_buffer;
+  LeaseTable leases{state.get_store(), waiters};
+  ScratchSpace& scratch = environment.scratch;
 };
 
 }  // namespace tessdb

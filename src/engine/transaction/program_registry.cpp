@@ -37,7 +37,7 @@ InternedProgram& ProgramRegistry::intern_program(ByteView encoded) {
   ProgramPointer program(new InternedProgram());
   program->encoded = encoded;
   program->key = random_() | 1;
-  program->writes_leases = writes_staging_leases(encoded);
+  program->hidden_writes = classify_hidden_writes(encoded);
   if (!is_cacheable) {
     return *retired_programs_.emplace_back(std::move(program));
   }
@@ -100,6 +100,9 @@ void ProgramRegistry::remove_registration(ProgramPointer& program) {
 
 Status ProgramRegistry::recompile(InternedProgram& program, const Catalog& catalog) {
   TESSDB_ASSIGN_OR_RETURN(compiled, compile_program(program.encoded, catalog));
+  if (compiled->closed_table != nullptr) {
+    return make_migration_error(*compiled->closed_table);
+  }
   program.compiled = std::move(compiled);
   program.invalidation_count = invalidation_count_;
   compiled_bytes_ += count_compiled_bytes(program);

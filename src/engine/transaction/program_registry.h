@@ -21,7 +21,8 @@ struct InternedProgram
   std::shared_ptr<const CompiledProgram> compiled;  // Null until the first use.
   std::uint64_t invalidation_count = 0;             // The cache's, when `compiled` was set.
   std::uint32_t registration_count = 0;
-  bool writes_leases = false;  // As in writes_staging_leases.
+  HiddenWrites hidden_writes = HiddenWrites::kNone;
+  std::vector<Grant> required_grants;  // GrantChecker computes them at their first use.
 };
 
 using ProgramPointer = boost::intrusive_ptr<InternedProgram>;

@@ -14,7 +14,7 @@ void ReplyQueue::release_confirmed_messages() {
        headers.remove_prefix(sizeof(EntryHeader))) {
     const auto header = load_unaligned<EntryHeader>(headers.data());
     const ByteView frame{frames_.get_view().data() + frame_offset, header.frame_size};
-    if (!environment_.is_round_complete(header.liveness_round)) {
+    if (!environment_.is_released(header.release_number)) {
       guarded_replies_.get_tail().append(headers.substr(0, sizeof(EntryHeader)));
       guarded_replies_.get_tail().append(frame);
     } else if (header.relay == kNoRelay || header.relay != relay) {
@@ -27,7 +27,7 @@ void ReplyQueue::release_confirmed_messages() {
     frames_.pop_front(frame_offset);
   }
   if (large_entry_.barrier <= confirmed_barrier &&
-      environment_.is_round_complete(large_entry_.liveness_round)) {
+      environment_.is_released(large_entry_.release_number)) {
     large_entry_size_ = 0;
   }
   for (; large_message_bytes_ > 0 && large_messages_.front().first <= confirmed_barrier;
@@ -39,7 +39,11 @@ void ReplyQueue::release_confirmed_messages() {
 }
 
 void ReplyQueue::send_entry(const EntryHeader& header, ByteView frame) {
-  environment_.context.transport.get_send_buffer(header.receiver, header.urgency).append(frame);
+  Buffer& output = environment_.context.transport.get_send_buffer(header.receiver, header.urgency);
+  output.append(frame);
+  if (header.names_last_view) {
+    write_last_view(output);  // The ack set of a later view may have confirmed the message.
+  }
   if (header.is_client_reply) {
     environment_.metrics.record_latency(environment_.now - header.arrival_time);
   }
@@ -61,8 +65,8 @@ void ReplyQueue::pop_guarded_reply(Visitor&& visit) {
 
 void ReplyQueue::release_guarded_replies() {
   while (!guarded_replies_.empty() &&
-         environment_.is_round_complete(
-             load_unaligned<EntryHeader>(guarded_replies_.get_view().data()).liveness_round)) {
+         environment_.is_released(
+             load_unaligned<EntryHeader>(guarded_replies_.get_view().data()).release_number)) {
     pop_guarded_reply(std::bind_front(&ReplyQueue::send_entry, this));
   }
 }
@@ -71,7 +75,7 @@ void ReplyQueue::release_held_replies() {
   for (; !held_replies_.empty(); held_replies_.pop_front()) {
     const DurableReply& reply = held_replies_.front();
     if (reply.barrier > log_.get_confirmed_barrier() || exceeds_epoch_limit(reply.epoch) ||
-        !environment_.is_round_complete(reply.requester.liveness_round)) {
+        !environment_.is_released(reply.requester.release_number)) {
       return;
     }
     environment_.context.transport.get_send_buffer(reply.requester.endpoint, Urgency::kPaced)

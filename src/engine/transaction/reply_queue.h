@@ -2,15 +2,15 @@
 
 #include <deque>
 
-#include "cluster/replication/primary_log.h"
 #include "engine/partition/byte_queue.h"
+#include "engine/partition/primary_log.h"
 #include "engine/transaction/worker_environment.h"
 
 namespace tessdb {
 
 // Implements the reply rule for one primary: a message leaves once the whole ack set has
 // acknowledged a batch that was sent after the message was queued. Messages leave in order, except
-// that later ones overtake a reply that still waits for its Requester::liveness_round.
+// that later ones overtake a reply that still waits for its Requester::release_number.
 class ReplyQueue {
  public:
   ReplyQueue(WorkerEnvironment& environment, PrimaryLog& log)
@@ -25,10 +25,9 @@ class ReplyQueue {
   template <typename M>
   void queue_reply(const Requester& requester, const M& reply, Barrier barrier) {
     if (barrier > log_.get_confirmed_barrier() ||
-        !environment_.is_round_complete(requester.liveness_round)) {
-      environment_.request_round(requester.liveness_round);
+        !environment_.is_released(requester.release_number)) {
       add_entry({barrier, requester.endpoint, requester.arrival_time, Urgency::kPaced,
-                 requester.liveness_round},
+                 requester.release_number},
                 reply);
       return;
     }
@@ -41,7 +40,6 @@ class ReplyQueue {
     if (!exceeds_epoch_limit(epoch)) [[likely]] {
       return queue_reply(requester, reply, barrier);
     }
-    environment_.request_round(requester.liveness_round);
     DurableReply& entry = held_replies_.emplace_back(DurableReply{barrier, epoch, requester});
     append_frame(entry.frame, reply);
     held_reply_bytes_ += sizeof(entry) + entry.frame.size();
@@ -97,11 +95,12 @@ class ReplyQueue {
     Endpoint receiver;
     TimePoint arrival_time;
     Urgency urgency = Urgency::kPaced;
-    LivenessRound liveness_round = 0;
+    ReleaseNumber release_number = 0;
   };
 
   struct EntryHeader : Destination {
     bool is_client_reply = false;
+    bool names_last_view = false;
     std::uint32_t frame_size = 0;
     RelayId relay = kNoRelay;
   };
@@ -121,19 +120,28 @@ class ReplyQueue {
     header.receiver = destination.receiver;
     header.arrival_time = destination.arrival_time;
     header.urgency = destination.urgency;
-    header.liveness_round = destination.liveness_round;
+    header.release_number = destination.release_number;
     header.is_client_reply = get_family(M::kType) == MessageFamily::kClient;
+    header.names_last_view = NamesLastView<M>;
     Buffer& tail = frames_.get_tail();
     const std::size_t offset = tail.size();
     append_frame(tail, message);
     header.frame_size = tail.size() - offset;
     frames_.prefetch_tail(kPrefetchedSize);
+    if constexpr (NamesLastView<M>) {
+      write_last_view(tail);
+    }
     if (may_relay) {
       header.relay = log_.relay_frame(header.receiver, {tail.data() + offset, header.frame_size});
     }
     if (header.frame_size > kMaxSmallMessageSize) [[unlikely]] {
       record_large_entry(header);
     }
+  }
+  // Sets the last field of the last frame in `frames`.
+  void write_last_view(Buffer& frames) const {
+    store_unaligned(frames.data() + frames.size() - sizeof(ViewNumber),
+                    environment_.view_dependencies->get_last_view());
   }
   void record_large_entry(const EntryHeader& header);
   void add_durable_entry(DurableReply entry);
@@ -151,7 +159,8 @@ class ReplyQueue {
   // The frames are apart, so that discarding a relayed one reads none of its cache lines.
   ByteQueue headers_;
   ByteQueue frames_;
-  // The confirmed replies that wait for their round: each EntryHeader is followed by its frame.
+  // The confirmed replies that wait for the ReleaseCondition: each EntryHeader is followed by its
+  // frame.
   ByteQueue guarded_replies_;
   std::size_t large_entry_size_ = 0;  // Of one queued frame, or 0.
   Destination large_entry_;

@@ -85,7 +85,8 @@ void RequestBatch::execute_request(const BoundRequest& bound) {
 bool RequestBatch::bind_simple_request(const QueuedRequest& queued, BoundProgram& program) {
   const ExecuteRequest& request = queued.request;
   const Catalog& catalog = primary_.state.get_catalog();
-  const bool is_simple = request.read_set.empty() && request.header.timeout_milliseconds > 0;
+  const bool is_simple = request.read_set.empty() && request.flags.lease.mode == LeaseMode::kNone &&
+                         request.flags.slice_owner == 0 && request.header.timeout_milliseconds > 0;
   return is_simple && request.schema_version == catalog.get_version() &&
          !primary_.state.get_prepare_table().is_catalog_locked() &&
          primary_.environment.programs.compile(*queued.program, catalog).is_ok() &&
@@ -122,7 +123,8 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
   WorkEvaluator& evaluator = primary_.environment.evaluator;
   const LocalWork work{.partition = primary_.id,
                        .program = &program,
-                       .budget = compute_budget(request_class, queued.payload.size())};
+                       .budget = compute_budget(request_class, queued.payload.size()),
+                       .is_migration = program.get_program().is_migration};
   const bool is_blocked =
       program.is_dependent()
           ? evaluator
@@ -135,17 +137,24 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
   if (is_blocked || output.has_stale_hint || !output.missing_accesses.empty()) [[unlikely]] {
     return false;
   }
+  // The request is younger than every lease.
+  if (identity && !primary_.leases.empty() &&
+      primary_.leases.check_writes({queued.request.flags.lease, {INT64_MAX}},
+                                   output.write_set.get_view())) [[unlikely]] {
+    return false;
+  }
   if (output.exceeds_budget || (identity && !primary_.can_log_write(output.used_work.byte_count)))
       [[unlikely]] {
     request_class = RequestClass::kMedium;
     return false;
   }
-  read_set_.clear();
+  Buffer& read_set = primary_.scratch.read_set;
+  read_set.clear();
   if ((queued.request.flags & kReturnReadSetFlag) != 0) {
-    program.is_dependent() ? evaluator.write_dependent_read_set(read_set_)
-                           : evaluator.write_read_set(primary_.id, read_set_);
+    program.is_dependent() ? evaluator.write_dependent_read_set(read_set)
+                           : evaluator.write_read_set(primary_.id, read_set);
   }
-  const ReplyContent result{evaluator.get_failure(), read_set_.get_view(),
+  const ReplyContent result{evaluator.get_failure(), read_set.get_view(),
                             output.results.get_view()};
   if (identity) {
     outcomes_.finish_write(requesters, *identity, result, {output.write_set.get_view()});

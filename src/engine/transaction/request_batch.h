@@ -28,7 +28,6 @@ class RequestBatch {
   void add_request(const QueuedRequest& queued);
   // Leaves the batch empty.
   void refuse_all(RefusalReason reason, const Status& status);
-  void release_scratch_memory() { read_set_.clear_and_shrink(kMaxIdleScratchBytes); }
 
  private:
   friend class RequestWindow;
@@ -57,7 +56,6 @@ class RequestBatch {
   OutcomeService& outcomes_;
   Coordinator& coordinator_;
   std::array<std::vector<QueuedRequest>, 2> queues_;  // Normal priority, then low priority.
-  Buffer read_set_;
 };
 
 // Executes the batches of all primaries of a worker, a few requests at a time, so that their cache

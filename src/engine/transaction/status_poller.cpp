@@ -13,6 +13,8 @@ constexpr Duration kMaxStatusDelay = 250ms;
 constexpr int kRoundTripsUntilOld = 3;
 // Keeps long lists, such as those of the waiters for one key, below 1% of a worker's time.
 constexpr Duration kIntervalPerItem = 20us;
+// A check visits every item, so a backlog would otherwise slow the worker that must work it off.
+constexpr Duration kCheckIntervalPerItem = 10us;
 
 }  // namespace
 
@@ -168,7 +170,9 @@ CommitStatusRequest* StatusPoller::find_request(PartitionId partition, TimePoint
   }
   const Peer& peer = peers_[partition.value];
   const bool is_overdue = is_urgent || start_time + min_age <= peer.flush_time;
-  const bool is_old = age >= std::min(kRoundTripsUntilOld * peer.round_trip, kMaxStatusDelay);
+  const Duration usual_delay =
+      std::max(peer.round_trip, environment_.admission.get_transit_delay(partition));
+  const bool is_old = age >= std::min(kRoundTripsUntilOld * usual_delay, kMaxStatusDelay);
   if ((!is_overdue && !is_old) || !can_send_request(partition)) {
     return nullptr;
   }
@@ -230,9 +234,13 @@ void StatusPoller::schedule_early_check() {
 
 // A failover leaves prepares that block the resent requests, so checks are frequent after a view.
 Duration StatusPoller::get_check_interval() const {
-  return std::max(std::min(environment_.now - environment_.view_time,
-                           environment_.add_pacing_delay(environment_.settings.stall_timeout) / 2),
-                  kMinCheckInterval);
+  const auto item_count = static_cast<std::int64_t>(primary_.state.get_open_prepares().size() +
+                                                    primary_.state.get_open_decisions().size() +
+                                                    coordinator_.get_transaction_count());
+  const Duration interval =
+      std::max(environment_.add_pacing_delay(environment_.settings.stall_timeout) / 2,
+               kCheckIntervalPerItem * item_count);
+  return std::max(std::min(environment_.now - environment_.view_time, interval), kMinCheckInterval);
 }
 
 }  // namespace tessdb

@@ -33,9 +33,22 @@ void StepWindow::handle_messages() {
                entry.message);
   }
   prefetcher_.prefetch_all();
+  const auto find_commit = [](const Entry& entry) {
+    const auto* resolution = std::get_if<Resolution>(&entry.message);
+    return resolution != nullptr && resolution->decision ? resolution : nullptr;
+  };
   for (const Entry& entry : entries_) {
-    std::visit([&](const auto& message) { entry.server->handle_message(message); }, entry.message);
-    entry.server->resume_woken_waiters();
+    if (const Resolution* commit = find_commit(entry)) {
+      entry.server->handle_message(*commit);
+      entry.server->resume_woken_waiters();
+    }
+  }
+  for (const Entry& entry : entries_) {
+    if (find_commit(entry) == nullptr) {
+      std::visit([&](const auto& message) { entry.server->handle_message(message); },
+                 entry.message);
+      entry.server->resume_woken_waiters();
+    }
   }
   entries_.clear();
 }

@@ -8,7 +8,8 @@
 namespace tessdb {
 
 // Collects the messages between primaries that access rows or running transactions, so that their
-// cache misses overlap. They are handled in arrival order.
+// cache misses overlap. Commits are handled first: they release locks that the others may need, and
+// their code stays in the instruction cache. The others are handled in arrival order.
 class StepWindow {
  public:
   // Returns false if `message` has another type or is malformed. Its payload must stay valid until

@@ -197,6 +197,14 @@ class TestCluster {
     broadcast_message(InstallView{view_});
   }
 
+  // Installs the view of a declaration that discards the next `skipped_view_count` views.
+  void install_fork(std::uint32_t skipped_view_count) {
+    const ViewNumber last_common_view = view_.number;
+    view_.number.value += skipped_view_count + 1;
+    view_.forks.push_back({view_.get_generation(), last_common_view, view_.number});
+    broadcast_message(InstallView{view_});
+  }
+
   // Polls, replicates and delivers until nothing is left to do at the current time.
   void run_until_idle() {
     for (bool has_progress = true; has_progress;) {

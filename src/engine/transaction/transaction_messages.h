@@ -11,6 +11,14 @@
 
 namespace tessdb {
 
+// A message on which the receiver's log may depend, because it states what the sender's log has.
+// ReplyQueue or WorkerEnvironment::send_message sets `last_view`, which must be the last field. The
+// receiver calls WorkerEnvironment::admit_message first. See ViewDependencies.
+template <typename M>
+concept NamesLastView = requires(M message) {
+  message.last_view;
+};
+
 // Why a transaction aborts. The default value means that it does not.
 struct Failure {
   [[nodiscard]] bool is_set() const { return !status.is_ok(); }
@@ -31,6 +39,7 @@ enum class StepKind : std::uint8_t {
   kConfirm,      // Never sent: the second vote of a kRead that has `confirms_read`.
   kLockForRead,  // Prepares with shared locks and no effects.
   kPrepare,
+  kPrepareSlices,  // The final prepare of `slice_owner`. It precedes the attempt's other steps.
 };
 
 constexpr bool takes_locks(StepKind kind) { return kind >= StepKind::kLockForRead; }
@@ -61,6 +70,10 @@ struct StepRequest {
   ByteView program_part{};         // An encoded ProgramPart, unless `program` has all operations.
   // For kPrepare: the expected size of the writes that the decision will carry to `partition`.
   std::optional<std::uint32_t> reserved_log_bytes{};
+  std::optional<LeaseClaim> lease{};
+  bool has_queue_slot = false;  // The request is not small; see LargeRequestQueue.
+  bool is_migration = false;    // As in CompiledProgram.
+  std::optional<SliceOwner> slice_owner{};
 };
 
 enum class VoteKind : std::uint8_t {
@@ -88,6 +101,8 @@ struct Vote {
   ByteView results;
   bool exceeds_budget = false;  // As in ExecutionOutput, like the next field.
   WorkAmount used_work{};
+  bool has_idle_time = false;  // The sender's AdmissionControl::has_idle_time.
+  ViewNumber last_view{};
 };
 
 struct SentStep {
@@ -117,7 +132,8 @@ struct Handoff {
   std::uint64_t program_key = 0;
   ByteView program;
   PredictedRow predicted_row;
-  TrailingBytes request;  // The client's ExecuteRequest.
+  ByteView request;  // The client's ExecuteRequest.
+  ViewNumber last_view{};
 };
 
 // Why the decider of a handoff gave up, if another attempt would end likewise.
@@ -135,6 +151,8 @@ struct Resolution {
   AttemptId attempt;
   std::optional<Decision> decision;
   std::optional<DeciderRefusal> refusal{};
+  bool has_idle_time = false;  // As in Vote.
+  ViewNumber last_view{};
 };
 
 // Participant to home, under the reply rule: `participant` has no prepare of a committed attempt.
@@ -142,6 +160,7 @@ struct CommitAcknowledgement {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 3);
   AttemptId attempt;
   PartitionId participant;
+  ViewNumber last_view{};
 };
 
 // Participant to home, once: another transaction has begun to need a lock of `attempt`. The answer

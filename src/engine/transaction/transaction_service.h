@@ -2,26 +2,16 @@
 
 #include <functional>
 #include <memory>
-#include <vector>
 
-#include "cluster/replication/primary_log.h"
+#include "engine/partition/primary_log.h"
 #include "engine/partition/replicated_state.h"
-#include "engine/transaction/memory_share.h"
+#include "engine/transaction/release_condition.h"
 #include "protocol/actor.h"
 
 namespace tessdb {
 
-class LivenessGuard;
-class PartitionServer;
-class RequestBatch;
-class RequestForwarder;
-class RequestWindow;
-class RowMemory;
-class StepWindow;
-struct Requester;
-struct RequestHeader;
+class ViewDependencies;
 struct View;
-struct WorkerEnvironment;
 
 // The transaction layer of one worker. It handles the families kClient, kTransaction and kLocal,
 // and owns the state of the partitions that the worker stores.
@@ -39,10 +29,13 @@ class TransactionService final : public Actor, public PrimaryObserver {
   ReplicatedState& get_state(PartitionId partition);
   // Returns true if the last poll has spent milliseconds on the evaluation of requests.
   [[nodiscard]] bool has_done_long_work() const;
-  // Large writes wait while `has_log_backlog` returns true, and retry while `is_log_full` does.
+  // These two are as in WriteAdmission.
+  void set_backlog_refusal(Status status);
   void set_log_checks(std::function<bool()> has_log_backlog, std::function<bool()> is_log_full);
-  // The results of writes wait for the rounds of `guard`, which must outlive the service.
-  void set_liveness_guard(LivenessGuard& guard);
+  // The results of writes wait for `condition`, which must outlive all later calls.
+  void set_release_condition(ReleaseCondition& condition);
+  // The worker's replication records its views in the same object.
+  void set_view_dependencies(std::shared_ptr<ViewDependencies> dependencies);
 
   void handle_message(const Message& message, TimePoint now) override;
   void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
@@ -54,55 +47,16 @@ class TransactionService final : public Actor, public PrimaryObserver {
   void stop_primary(PartitionId partition, TimePoint now) override;
 
  private:
-  struct Replica;
+  struct Components;
 
-  // Returns nullptr if this worker does not own `partition`.
-  Replica* find_replica(PartitionId partition);
-  template <typename Visitor>
-  void visit_servers(Visitor&& visit);
-
-  void handle_execute_request(const Message& message);
-  void handle_other_request(const Message& message, Role required_role);
-  // Returns true if the request may go on. Otherwise refuses it.
-  bool admit_request(const Message& message, const Requester& requester,
-                     const RequestHeader& header, Role required_role);
-  // Counts a request for `partition`. Returns nullptr unless this worker is its primary.
-  PartitionServer* find_server(PartitionId partition);
-  // For a request whose primary is not this worker.
-  void forward_request(const Requester& requester, const RequestHeader& header, MessageType type,
-                       ByteView payload);
-  void refuse_malformed_request(const Message& message, const Requester& requester);
+  // For a message that starts with its partition and has no reply to a client.
   void handle_notification(const Message& message);
   void handle_local_message(const Message& message);
   void install_view(const View& view);
-  // Returns true if work remains.
-  bool manage_memory();
-  void limit_retained_replies();
-  void report_load();
-  // Takes one step in building or freeing indexes. Returns the time of the next one.
-  TimePoint update_indexes();
   // Polls each LargeRequestQueue. Returns the time of the next call.
   TimePoint start_large_requests();
-  void update_gauges();
 
-  std::unique_ptr<WorkerEnvironment> environment_;
-  std::unique_ptr<RequestForwarder> forwarder_;
-  std::unique_ptr<RequestWindow> window_;
-  // It is emptied before any other event that its messages must precede.
-  std::unique_ptr<StepWindow> step_window_;
-  std::shared_ptr<RowMemory> row_memory_;
-  MemoryShare memory_share_;
-  std::uint64_t used_bytes_ = 0;   // Of all replicas, as it counts toward the memory limit.
-  std::size_t replica_count_ = 1;  // The live nodes of the group.
-  std::uint64_t retained_reply_bytes_ = 0;  // Of all replicas, for limit_retained_replies.
-  std::vector<std::unique_ptr<Replica>> replicas_;
-  std::vector<Replica*> replica_by_partition_;
-  std::vector<PartitionServer*> servers_;
-  std::vector<RequestBatch*> batches_;  // Of `servers_`.
-  TimePoint load_start_time_ = kNever;
-  TimePoint next_index_time_ = TimePoint::min();
-  std::size_t index_turn_ = 0;
-  TimePoint next_gauge_time_ = TimePoint::min();
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace tessdb

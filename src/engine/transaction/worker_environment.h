@@ -1,24 +1,26 @@
 #pragma once
 
 #include <algorithm>
-#include <functional>
+#include <memory>
 #include <optional>
 #include <random>
 #include <span>
 
-#include "cluster/replication/liveness_guard.h"
 #include "common/object_pool.h"
+#include "engine/partition/view_dependencies.h"
 #include "engine/transaction/admission_control.h"
-#include "engine/transaction/coordinator/access_batch.h"
 #include "engine/transaction/coordinator/committed_versions.h"
 #include "engine/transaction/large_request_queue.h"
 #include "engine/transaction/maintenance/key_sampler.h"
 #include "engine/transaction/participant/prepare_budget.h"
 #include "engine/transaction/participant/work_evaluator.h"
 #include "engine/transaction/program_registry.h"
+#include "engine/transaction/release_condition.h"
 #include "engine/transaction/scan_fence.h"
+#include "engine/transaction/scratch_space.h"
+#include "engine/transaction/transaction_messages.h"
 #include "engine/transaction/transaction_metrics.h"
-#include "engine/transaction/write_turn.h"
+#include "engine/transaction/write_admission.h"
 #include "protocol/actor.h"
 #include "protocol/local_messages.h"
 
@@ -32,7 +34,7 @@ struct Requester {
   RequestId request_id = 0;
   TimePoint arrival_time;
   bool waits_for_durability = false;
-  LivenessRound liveness_round = 0;  // The result of a write waits for it.
+  ReleaseNumber release_number = 0;  // The result of a write waits for it.
 };
 
 // The sends of one transaction. Empty for a transaction that the server started.
@@ -46,6 +48,13 @@ inline bool is_below_limit(std::size_t size, std::size_t limit, const ExecuteReq
   return ((request.flags & kLowPriorityFlag) != 0 ? 2 * size : size) < limit;
 }
 
+struct SlicedState;
+
+struct WorkerSlices {
+  std::vector<const SlicedState*> states;  // Of all its primaries.
+  bool has_run_slice = false;              // In the current poll.
+};
+
 // What the transaction components of one worker share.
 struct WorkerEnvironment {
   explicit WorkerEnvironment(const ActorContext& actor_context);
@@ -55,10 +64,11 @@ struct WorkerEnvironment {
   [[nodiscard]] Endpoint get_primary_endpoint(PartitionId partition) const {
     return get_partition_endpoint(topology, partition, view.get_primary(partition));
   }
-  // Returns false if `epochs.write_refusal` applies to the multi-partition write of `age`.
+  // Returns false if the refusal of `write_admission` applies to the multi-partition write of
+  // `age`.
   bool admit_remote_write(const TransactionAge& age) {
-    return write_turn.admit_write(epochs, age,
-                                  now.time_since_epoch() / 1us + age_clock_offset_microseconds);
+    return write_admission.admit_remote_write(
+        age, now.time_since_epoch() / 1us + age_clock_offset_microseconds);
   }
   // Precondition: has_view().
   [[nodiscard]] bool is_offline(PartitionId partition) const {
@@ -71,13 +81,8 @@ struct WorkerEnvironment {
   // Returns the term of this node's group, or 0 unless this incarnation is live in it.
   [[nodiscard]] Term find_own_term() const;
   [[nodiscard]] bool has_view() const { return view.number != ViewNumber(); }
-  [[nodiscard]] bool is_round_complete(LivenessRound round) const {
-    return round == 0 || liveness_guard->is_complete(round);
-  }
-  void request_round(LivenessRound round) const {
-    if (round != 0) {
-      liveness_guard->request_round(round);
-    }
+  [[nodiscard]] bool is_released(ReleaseNumber number) const {
+    return number == 0 || release_condition->is_released(number);
   }
   // Returns true from a cluster recovery that leaves a group with witnesses until the next durable
   // epoch, which shows that they have backfilled every partition. See Primary::awaits_backfill.
@@ -93,6 +98,16 @@ struct WorkerEnvironment {
     return timeout + 3 * context.transport.get_pacing_delay();
   }
 
+  // Bypasses the reply rule.
+  void send_message(Endpoint receiver, NamesLastView auto message,
+                    Urgency urgency = Urgency::kPaced) {
+    message.last_view = view_dependencies->get_last_view();
+    context.transport.send(receiver, message, urgency);
+  }
+  [[nodiscard]] bool admit_message(const NamesLastView auto& message) {
+    return view_dependencies->admit_message(message.last_view);
+  }
+
   void refuse_request(const Requester& requester, RefusalReason reason, const Status& status,
                       std::uint32_t operation_index = 0);
   void refuse_requests(Requesters requesters, RefusalReason reason, const Status& status,
@@ -106,42 +121,36 @@ struct WorkerEnvironment {
   const TransactionSettings& settings;
   const Topology& topology = view.topology;  // Empty before the first view.
   TransactionMetrics metrics;
-  Buffer record_buffer;  // The last log record that a partition encoded.
   ProgramRegistry programs;
   WorkEvaluator evaluator;
   ObjectPool<Attempt> attempt_pool;
   std::mt19937_64 random;
-  // Scratch space of dependent transactions.
-  BoundProgram bound_program;
-  AccessBatch access_batch;
-  Buffer predicted_key;
-  Buffer sent_steps;
+  ScratchSpace scratch;
 
   TimePoint now;        // Of the current call into the service.
   View view;            // Its number is 0 before the first InstallView.
   TimePoint view_time;  // At which `view` was installed.
+  std::shared_ptr<ViewDependencies> view_dependencies = std::make_shared<ViewDependencies>();
   AdmissionControl admission{context};
   LargeRequestQueue medium_requests{context, 8};
   LargeRequestQueue large_requests{context, 1};
   LargeRequestQueue::Traffic traffic;
   // The total size of the running requests above kMaxSmallMessageSize.
   std::size_t large_request_bytes = 0;
-  // Returns true if much of the worker's log is not durable.
-  std::function<bool()> has_log_backlog = [] { return false; };
-  std::function<bool()> is_log_full = [] { return false; };  // It has reached its limit.
-  LivenessGuard* liveness_guard = nullptr;  // Without one, no write waits for a round.
+  ReleaseCondition* release_condition = nullptr;  // Null if the reply rule suffices.
   PrepareBudget prepare_budget;
+  WorkerSlices slices;
   // Until then, requests that a catalog change has refused may return before the next one.
   TimePoint next_catalog_change_time;
   CommittedVersions committed_versions;
   EpochUpdate epochs;
+  WriteAdmission write_admission{epochs};
   ScanFence scan_fence{*this};
   std::uint64_t memory_limit_bytes = 0;      // This worker's share of the node's limit.
   std::uint32_t stored_partition_count = 1;  // Of this worker.
   KeySampler key_sampler;
   std::optional<std::chrono::microseconds> cluster_time_offset;  // Of the last ClusterTimeUpdate.
   std::int64_t age_clock_offset_microseconds = 0;                // Likewise.
-  WriteTurn write_turn;
   Status serving_status;  // An error while the node refuses all requests.
 };
 

@@ -12,7 +12,7 @@ namespace tessdb {
 // The temporary memory of the one large request that a worker runs at a time.
 inline constexpr std::uint64_t kLargeRequestBytes = 128 * kMiB;
 
-// A partition's scratch buffer keeps this capacity between requests.
+// A scratch buffer keeps this capacity between requests.
 inline constexpr std::size_t kMaxIdleScratchBytes = 256 * kKiB;
 
 // Returns the limit of the unacknowledged results in all partitions of a worker, whose share of the

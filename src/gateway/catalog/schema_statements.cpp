@@ -2,6 +2,9 @@
 
 #include <set>
 
+#include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/foreign_keys.h"
+#include "gateway/catalog/routine.h"
 #include "gateway/catalog/table_definition.h"
 #include "gateway/sql_error.h"
 
@@ -75,11 +78,14 @@ bool is_own_name(const SqlTable& table, std::string_view name) {
 }
 
 Definition translate_creation(const ParseNode& statement, const SchemaCache& schema,
-                              const FormatContext& time) {
-  TableSchema table = translate_table(statement, time, schema);
+                              const FormatContext& time, std::string_view sql) {
+  const bool is_sequence = statement.get_type() == "CreateSeqStmt";
+  const std::string command_tag = is_sequence ? "CREATE SEQUENCE" : "CREATE TABLE";
+  TableSchema table =
+      is_sequence ? translate_sequence(statement) : translate_table(statement, time, schema, sql);
   if (!schema.get_tables().contains(table.name)) {
     if (statement["if_not_exists"] && is_name_used_elsewhere(schema, table.name, table.name)) {
-      return {"CREATE TABLE", true};
+      return {command_tag, true};
     }
     reject_used_index_name(schema, table.name, table.name);
     std::set<std::string> names{table.name};
@@ -95,7 +101,7 @@ Definition translate_creation(const ParseNode& statement, const SchemaCache& sch
   }
   std::vector<std::string> exclusive_names = list_key_names(table);
   exclusive_names.push_back(table.name);
-  return {"CREATE TABLE", static_cast<bool>(statement["if_not_exists"]),
+  return {command_tag, static_cast<bool>(statement["if_not_exists"]),
           CreateTable{.schema = std::move(table), .exclusive_names = std::move(exclusive_names)}};
 }
 
@@ -150,11 +156,13 @@ Definition translate_alteration(const ParseNode& statement, const SchemaCache& s
     std::string name(commands[0].get_text("name"));
     name = table->find_index_name(name).value_or(name);
     if (std::ranges::count(table->get_schema().checks, name, &CheckSchema::name) > 0 ||
+        std::ranges::count(table->stored_checks, name, &StoredCheck::name) > 0 ||
         (!table->has_hidden_key() && name == table->get_primary_key_name())) {
       throw_unsupported("DROP CONSTRAINT of a CHECK, or of the primary key of CREATE TABLE");
     }
     if (const UniqueKeySchema* key = find_key_schema(*table, name);
         key != nullptr && key->annotation != kIndexAnnotation) {
+      reject_referenced_key(*table, *key, schema);
       definition.change = DropIndex{table->get_name(), name};
     } else if (!definition.is_optional) {
       throw SqlError(sqlstate::kUndefinedObject,
@@ -168,7 +176,7 @@ Definition translate_alteration(const ParseNode& statement, const SchemaCache& s
 Definition translate_index(const ParseNode& statement, const SchemaCache& schema,
                            const FormatContext& time) {
   statement.allow_fields({"idxname", "relation", "accessMethod", "indexParams", "whereClause",
-                          "unique", "concurrent", "if_not_exists"});
+                          "indexIncludingParams", "unique", "concurrent", "if_not_exists"});
   if (const std::string_view method = statement.get_text("accessMethod");
       method != "btree" && method != "hash") {
     throw_unsupported(fmt::format("the index method {}", method));
@@ -179,14 +187,18 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
   const SqlTablePointer table = schema.resolve_table(statement["relation"]);
   IndexSchema index{std::string(statement.get_text("idxname"))};
   for (const ParseNode& element : statement.get_list("indexParams")) {
-    if (element["expr"] || element.get_text("ordering") == "SORTBY_DESC" ||
-        element.get_text("nulls_ordering") == "SORTBY_NULLS_FIRST") {
-      throw_unsupported("an index with an expression, DESC or NULLS FIRST");
+    // An index can be read in both directions, so its own order changes no result.
+    if (element["expr"]) {
+      throw_unsupported("an index with an expression");
     }
     element.allow_fields({"name", "ordering", "nulls_ordering"});
     index.columns.emplace_back(element.get_text("name"));
   }
-  std::ignore = table->resolve_columns(index.columns);
+  for (const std::uint16_t column_index : table->resolve_columns(index.columns)) {
+    if (const SqlType& type = table->columns[column_index].type; !type.is_comparable()) {
+      throw_unsupported("an index of type " + to_string(type));
+    }
+  }
   if (statement["whereClause"]) {
     index.predicate = translate_condition(statement["whereClause"], *table, time, "WHERE");
   }
@@ -216,24 +228,34 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
 }
 
 std::string get_dropped_name(const ParseNode& object) {
-  const std::vector<std::string> names = object.get_names("items");
-  if (names.size() > 2 || (names.size() == 2 && names[0] != "public")) {
-    throw_unsupported("a schema other than public");
-  }
-  return names.back();
+  return get_unqualified_name(object.get_names("items"));
 }
 
 Definition translate_removal(const ParseNode& statement, const SchemaCache& schema) {
   const std::string_view kind = statement.get_text("removeType").substr(std::strlen("OBJECT_"));
   const std::vector<ParseNode> objects = statement.get_list("objects");
-  if (kind != "TABLE" && (kind != "INDEX" || objects.size() > 1)) {
+  if (kind != "TABLE" && kind != "SEQUENCE" && (kind != "INDEX" || objects.size() > 1)) {
     throw_unsupported(
         fmt::format("DROP {}{}", kind, objects.size() > 1 ? " with several names" : ""));
   }
   Definition definition{fmt::format("DROP {}", kind), static_cast<bool>(statement["missing_ok"])};
+  std::set<std::string> names;
+  std::ranges::transform(objects, std::inserter(names, names.end()), get_dropped_name);
+  for (const std::string& name : kind == "SEQUENCE" ? names : std::set<std::string>()) {
+    if (const auto table = schema.get_tables().find(name); table != schema.get_tables().end()) {
+      get_sequence_options(table->second->get_schema());
+    }
+  }
+  if (const std::string* child = kind == "TABLE" ? find_other_child(names, schema) : nullptr) {
+    throw SqlError(statement.get_text("behavior") == "DROP_CASCADE"
+                       ? sqlstate::kFeatureNotSupported
+                       : sqlstate::kDependentObjectsStillExist,
+                   "cannot drop the table because a foreign key of \"{}\" depends on it", *child)
+        .with_hint(
+            "Drop that table first, or in the same statement. CASCADE cannot remove a foreign "
+            "key.");
+  }
   if (objects.size() > 1) {
-    std::set<std::string> names;
-    std::ranges::transform(objects, std::inserter(names, names.end()), get_dropped_name);
     ReplaceTables change;
     for (const std::string& name : names) {
       if (!definition.is_optional || schema.get_tables().contains(name)) {
@@ -244,13 +266,17 @@ Definition translate_removal(const ParseNode& statement, const SchemaCache& sche
     return {definition.command_tag, false, std::move(change)};
   }
   const std::string name = get_dropped_name(objects[0]);
-  if (kind == "TABLE") {
+  if (kind != "INDEX") {
     definition.change = DropTable{name};
     return definition;
   }
   reject_constraint_index(schema, name);
   if (const SqlTablePointer owner = schema.find_index_owner(name)) {
-    definition.change = DropIndex{owner->get_name(), owner->find_index_name(name).value()};
+    const std::string index_name = owner->find_index_name(name).value();
+    if (const UniqueKeySchema* key = find_key_schema(*owner, index_name)) {
+      reject_referenced_key(*owner, *key, schema);
+    }
+    definition.change = DropIndex{owner->get_name(), index_name};
   } else if (!definition.is_optional) {
     throw SqlError(sqlstate::kUndefinedObject, "index \"{}\" does not exist", name);
   }
@@ -280,7 +306,7 @@ bool is_name_used_elsewhere(const SchemaCache& schema, std::string_view table_na
 bool is_definition(const ParseNode& statement) {
   const std::string_view type = statement.get_type();
   return type == "CreateStmt" || type == "IndexStmt" || type == "AlterTableStmt" ||
-         type == "DropStmt";
+         type == "CreateSeqStmt" || type == "DropStmt";
 }
 
 bool is_change_redundant(const CatalogChange& change, const SqlError& error,
@@ -305,10 +331,10 @@ bool is_change_redundant(const CatalogChange& change, const SqlError& error,
 }
 
 Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
-                                const FormatContext& time) {
+                                const FormatContext& time, std::string_view sql) {
   const std::string_view type = statement.get_type();
-  if (type == "CreateStmt") {
-    return translate_creation(statement, schema, time);
+  if (type == "CreateStmt" || type == "CreateSeqStmt") {
+    return translate_creation(statement, schema, time, sql);
   }
   return type == "DropStmt"    ? translate_removal(statement, schema)
          : type == "IndexStmt" ? translate_index(statement, schema, time)

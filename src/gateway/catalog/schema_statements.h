@@ -13,16 +13,16 @@ struct Definition {
   std::optional<CatalogChange> change{};  // Absent if there is nothing to do.
 };
 
-// Returns true for CREATE, ALTER and DROP of tables and indexes.
+// Returns true for CREATE, ALTER and DROP of tables, indexes and sequences.
 bool is_definition(const ParseNode& statement);
 // Returns true if the IF EXISTS or IF NOT EXISTS of `change` applies to its `error`. `schema` was
 // refreshed after the error.
 bool is_change_redundant(const CatalogChange& change, const SqlError& error,
                          const SchemaCache& schema);
 
-// Errors throw SqlError.
+// `sql` is as for translate_table. Errors throw SqlError.
 Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
-                                const FormatContext& time);
+                                const FormatContext& time, std::string_view sql = {});
 
 // Returns the names of the unique keys of `table`, and that of its primary key if it is explicit.
 std::vector<std::string> list_key_names(const TableSchema& table);

@@ -2,7 +2,8 @@
 
 #include "engine/program/codecs.h"
 #include "engine/program/column_type.h"
-#include "engine/program/padded_keys.h"
+#include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/triggers.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 #include "tessdb/limits.h"
@@ -27,7 +28,11 @@ SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id)
         })) {
       unique_columns.push_back(columns.size());
     }
-    columns.push_back({column.name, SqlType(column.get_type())});
+    columns.push_back({column.name, get_sql_type(column)});
+    std::ranges::move(list_encoded_annotations<ForeignKey>(column, "foreign_key"),
+                      std::back_inserter(foreign_keys));
+    std::ranges::move(list_encoded_annotations<StoredCheck>(column, "check"),
+                      std::back_inserter(stored_checks));
   }
 }
 
@@ -61,35 +66,6 @@ bool SqlTable::has_ready_index(std::string_view name) const {
          std::ranges::any_of(get_schema().unique_keys, is_match);
 }
 
-bool SqlTable::may_have_padding(std::uint16_t column_index) const {
-  return char_padding && columns[column_index].type.id == SqlTypeId::kChar &&
-         (!char_padding->lengths.contains(column_index) ||
-          find_padded_lengths(column_index) != nullptr);
-}
-
-const CharPadding::LengthSet* SqlTable::find_padded_lengths(std::uint16_t column_index) const {
-  if (!char_padding) {
-    return nullptr;
-  }
-  const auto entry = char_padding->lengths.find(column_index);
-  return entry == char_padding->lengths.end() || entry->second.empty() ? nullptr : &entry->second;
-}
-
-bool SqlTable::has_partly_padded_keys() const {
-  std::size_t char_column_count = 0;
-  bool has_padding = false;
-  for (const std::uint16_t column_index : definition->key_columns) {
-    const SqlType type = columns[column_index].type;
-    const CharPadding::LengthSet* lengths = find_padded_lengths(column_index);
-    if (lengths != nullptr && *lengths != CharPadding::LengthSet{type.precision.value_or(0)}) {
-      return true;
-    }
-    has_padding |= lengths != nullptr;
-    char_column_count += type.id == SqlTypeId::kChar ? 1 : 0;
-  }
-  return has_padding && char_column_count > 1;  // The cluster pads all columns or none.
-}
-
 std::uint16_t SqlTable::resolve_column(std::string_view name) const {
   const std::optional<std::uint16_t> index = definition->find_column(name);
   if (!index || name == kRowIdColumn) {
@@ -110,32 +86,54 @@ std::vector<std::uint16_t> SqlTable::resolve_columns(const std::vector<std::stri
   return names.empty() ? visible_columns : indexes;
 }
 
+SchemaCache::SchemaCache()
+    : object_table_(std::make_shared<SqlTable>(TableSchema{"$functions", {{"name"}}, {"name"}})) {}
+
 void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
+  std::map<std::string, std::set<std::string>> children;
+  for (const TableSchema& schema : snapshot.tables) {
+    for (const ColumnSchema& column :
+         is_staged_table_name(schema.name) ? std::span<const ColumnSchema>() : schema.columns) {
+      for (const ForeignKey& key : list_encoded_annotations<ForeignKey>(column, "foreign_key")) {
+        children[key.parent].insert(schema.name);
+      }
+    }
+  }
+  ObjectMap objects;
+  for (const auto& [name, definition] : snapshot.sql_objects) {
+    objects.emplace(name, definition);
+  }
   TableMap tables;
   for (std::size_t index = 0; index < snapshot.tables.size(); ++index) {
     const TableSchema& schema = snapshot.tables[index];
     const std::uint64_t sequence_id = snapshot.sequence_ids.at(index);
-    const bool may_have_padding =
-        snapshot.untrimmed_tables.contains(schema.name) && !list_char_columns(schema).empty();
+    const bool is_untrimmed = snapshot.untrimmed_tables.contains(schema.name);
+    std::vector<std::string> triggers;
+    for (const std::string& name : list_trigger_names(get_real_table_name(schema.name), objects)) {
+      triggers.push_back(objects.at(name));
+    }
     const auto known = tables_.find(schema.name);
     const bool is_unchanged =
         known != tables_.end() && known->second->sequence_id == sequence_id &&
-        (known->second->char_padding
-             ? known->second->char_padding->table_id == snapshot.table_ids.at(index)
-             : !may_have_padding) &&
+        known->second->is_untrimmed == is_untrimmed && known->second->triggers == triggers &&
+        known->second->child_tables == children[schema.name] &&
         encode_to_string(known->second->get_schema()) == encode_to_string(schema);
     if (is_unchanged) {
       tables[schema.name] = known->second;
       continue;
     }
     auto table = std::make_shared<SqlTable>(schema, sequence_id);
-    if (may_have_padding) {
-      table->char_padding =
-          std::make_shared<CharPadding>(*table->definition, snapshot.table_ids.at(index));
-    }
+    table->is_untrimmed = is_untrimmed;
+    table->triggers = std::move(triggers);
+    table->child_tables = children[schema.name];
     tables[schema.name] = std::move(table);
   }
   tables_ = std::move(tables);
+  if (objects != objects_) {
+    objects_ = std::move(objects);
+    object_table_ = std::make_shared<SqlTable>(*object_table_);
+    parsed_routines_.clear();
+  }
   version_ = snapshot.version;
   is_outdated_ = false;
 }
@@ -151,7 +149,12 @@ void SchemaCache::redirect_table(const std::string& name, const std::string& tar
 
 bool SchemaCache::is_current(const SqlTable& table) const {
   const auto entry = tables_.find(table.get_name());
-  return entry != tables_.end() && entry->second.get() == &table;
+  return (entry != tables_.end() && entry->second.get() == &table) || &table == object_table_.get();
+}
+
+bool SchemaCache::are_current(std::span<const SqlTablePointer> tables) const {
+  return std::ranges::all_of(tables,
+                             [&](const SqlTablePointer& table) { return is_current(*table); });
 }
 
 void SchemaCache::check_current(const SqlTable& table) const {
@@ -208,7 +211,7 @@ std::string get_relation_name(const ParseNode& relation) {
 }
 
 SqlType resolve_type(const ParseNode& type_name) {
-  type_name.allow_fields({"names", "typmods", "typemod", "arrayBounds"});
+  type_name.allow_fields({"names", "typmods", "typemod", "arrayBounds", "setof"});
   const std::string name = type_name.get_builtin_name("names");
   SqlType type = find_type_by_name(name).value_or(SqlType());
   if (type == SqlTypeId::kUnknown) {
@@ -228,6 +231,9 @@ SqlType resolve_type(const ParseNode& type_name) {
     throw_if_error(check_column_type(type.get_column_type()));
   }
   type.is_array = static_cast<bool>(type_name["arrayBounds"]);
+  if (type.is_array && type.id > SqlTypeId::kInterval) {
+    throw_unsupported("an array of " + name);
+  }
   return type;
 }
 

@@ -2,10 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <set>
+#include <span>
 
 #include "engine/program/staged_table_name.h"
 #include "engine/program/table.h"
-#include "gateway/catalog/char_padding.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/types/sql_type.h"
 #include "tessdb/async_client.h"
@@ -23,7 +24,24 @@ struct SqlColumn {
   SqlType type;
 };
 
-// A table as SQL sees it. Immutable, except for `char_padding`.
+// It is stored as an annotation of its first column.
+struct ForeignKey {
+  static constexpr bool kIsExtensible = true;
+  std::string name;
+  std::vector<std::string> columns;
+  std::string parent;
+  std::vector<std::string> parent_columns;
+  std::string delete_action;  // "CASCADE", "SET NULL", or empty for an error.
+};
+
+// A CHECK that only the gateway can evaluate. It is an annotation of the first column.
+struct StoredCheck {
+  static constexpr bool kIsExtensible = true;
+  std::string name;
+  std::string text;
+};
+
+// A table as SQL sees it. Immutable.
 struct SqlTable {
   explicit SqlTable(const TableSchema& schema, std::uint64_t sequence_id = 0);
 
@@ -44,13 +62,6 @@ struct SqlTable {
   }
   // Returns the columns that SQL knows as the primary key, or else the hidden key.
   [[nodiscard]] const std::vector<std::uint16_t>& get_primary_key_columns() const;
-  [[nodiscard]] bool has_unknown_padding() const { return char_padding && !char_padding->is_known; }
-  // Returns true if stored values of the column can have trailing spaces that SQL must ignore.
-  [[nodiscard]] bool may_have_padding(std::uint16_t column_index) const;
-  // Returns the lengths of such values in a column of a key or an index, or null if it has none.
-  [[nodiscard]] const CharPadding::LengthSet* find_padded_lengths(std::uint16_t column_index) const;
-  // Returns true if a primary key has a form that the cluster does not try by itself.
-  [[nodiscard]] bool has_partly_padded_keys() const;
   // Both throw SqlError. The second rejects duplicates, and returns all columns for no names.
   [[nodiscard]] std::uint16_t resolve_column(std::string_view name) const;
   [[nodiscard]] std::vector<std::uint16_t> resolve_columns(
@@ -62,16 +73,26 @@ struct SqlTable {
   std::vector<SqlColumn> columns;
   std::vector<std::uint16_t> visible_columns;
   std::vector<std::uint16_t> unique_columns;  // Those of all unique keys, in ascending order.
-  std::shared_ptr<CharPadding> char_padding;  // Null unless an earlier release wrote the table.
+  bool is_untrimmed = false;                  // As in SchemaSnapshot::untrimmed_tables.
+  std::vector<ForeignKey> foreign_keys;
+  std::vector<StoredCheck> stored_checks;
+  std::vector<std::string> triggers;   // Their definitions, in the order of their names.
+  std::set<std::string> child_tables;  // Those with a foreign key to this one.
 };
 
 using SqlTablePointer = std::shared_ptr<const SqlTable>;
+
+struct Routine;
+using RoutinePointer = std::shared_ptr<const Routine>;
 
 // One thread's copy of the cluster's schema. Every request names its version, so the cluster
 // rejects those that were planned with an outdated copy.
 class SchemaCache {
  public:
   using TableMap = std::map<std::string, SqlTablePointer, std::less<>>;
+  using ObjectMap = std::map<std::string, std::string, std::less<>>;
+
+  SchemaCache();
 
   // Keeps the SqlTable objects of unchanged tables, so their plans stay current. A restart of its
   // sequences changes a table, so that no transaction commits a value from before it.
@@ -85,6 +106,7 @@ class SchemaCache {
   [[nodiscard]] SchemaVersion get_version() const { return version_; }
   [[nodiscard]] const TableMap& get_tables() const { return tables_; }
   [[nodiscard]] bool is_current(const SqlTable& table) const;
+  [[nodiscard]] bool are_current(std::span<const SqlTablePointer> tables) const;
   // Throws 40001 unless is_current(table).
   void check_current(const SqlTable& table) const;
   // Returns the real table that has an index or a unique key with this name, or null.
@@ -94,9 +116,26 @@ class SchemaCache {
   // `relation` is a RangeVar. Only redirect_table leads to a staged table. Throws SqlError.
   [[nodiscard]] SqlTablePointer resolve_table(const ParseNode& relation) const;
 
+  // Returns the definitions of the functions and types by their names in the catalog.
+  [[nodiscard]] const ObjectMap& get_objects() const { return objects_; }
+  // Returns a table that stands for all objects, and is current until one of them changes. Whatever
+  // uses an object lists it among its tables.
+  [[nodiscard]] const SqlTablePointer& get_object_table() const { return object_table_; }
+  // Returns the functions and procedures with this name. It is defined in routine.cpp.
+  [[nodiscard]] std::vector<RoutinePointer> find_routines(std::string_view name) const;
+  // Returns the trigger function `name` with the row type of `table`. It is defined in
+  // triggers.cpp.
+  [[nodiscard]] RoutinePointer get_trigger_routine(const std::string& name,
+                                                   const SqlTablePointer& table) const;
+  // Like find_routines, for a function that the gateway has written itself.
+  [[nodiscard]] RoutinePointer get_internal_routine(const std::string& definition) const;
+
  private:
   SchemaVersion version_;
   TableMap tables_;
+  ObjectMap objects_;
+  SqlTablePointer object_table_;
+  mutable std::map<std::string, RoutinePointer> parsed_routines_;
   bool is_outdated_ = false;
 };
 

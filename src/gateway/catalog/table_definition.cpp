@@ -3,10 +3,14 @@
 #include <absl/strings/str_split.h>
 
 #include <set>
+#include <variant>
 
 #include "engine/program/time_zone_marker.h"
+#include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/foreign_keys.h"
 #include "gateway/expression/expression_translator.h"
 #include "gateway/expression/stored_expression.h"
+#include "gateway/routine/token_reader.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 
@@ -18,6 +22,72 @@ bool is_computed(const Expression& expression) {
   return std::any_of(nodes.begin(), nodes.end(), [](const ExpressionNode& node) {
     return node.opcode == Opcode::kCurrentTime;
   });
+}
+
+// Lets the expressions of CREATE TABLE name types and sequences.
+class DefinitionPlanner final : public SubqueryPlanner {
+ public:
+  DefinitionPlanner(const SchemaCache& schema, std::string_view sql) : schema_(schema), sql_(sql) {}
+
+  [[nodiscard]] const SchemaCache& get_schema() const override { return schema_; }
+  std::vector<SqlTablePointer>& get_dependencies() override { return dependencies_; }
+  void record_routine_call() override { throw_unsupported("a function in a table definition"); }
+  ExpressionPointer plan_subquery(const ParseNode& /*select*/, const NameScope& /*outer*/,
+                                  CallMode /*mode*/) override {
+    throw_unsupported("a subquery in a table definition");
+  }
+
+  // Returns `value`, the expression of a DEFAULT or CHECK, or its text if the cluster cannot
+  // evaluate it.
+  [[nodiscard]] std::variant<Expression, std::string> export_constraint(
+      const ParseNode& constraint, const SqlExpression& value, std::string_view clause) const {
+    try {
+      return export_expression(value, clause);
+    } catch (const SqlError& error) {
+      if (error.code != sqlstate::kFeatureNotSupported || sql_.empty()) {
+        throw;
+      }
+    }
+    TokenReader reader{std::string(sql_.substr(constraint.get_integer("location")))};
+    if (reader.consume_token("constraint")) {
+      reader.read_token();
+    }
+    reader.read_token();
+    if (clause == "CHECK") {
+      reader.expect_token("(");
+      return reader.read_text_until({")"});
+    }
+    std::string text = reader.read_text_until({",", ")", "not", "null", "check", "constraint",
+                                               "unique", "primary", "references", "generated"});
+    parse_embedded_sql(fmt::format("SELECT ({})", text));
+    return text;
+  }
+
+ private:
+  const SchemaCache& schema_;
+  std::string_view sql_;
+  std::vector<SqlTablePointer> dependencies_;
+};
+
+ExpressionPointer translate_row_predicate(const ParseNode& node, const SqlTable& table,
+                                          const FormatContext& time, std::string_view clause,
+                                          SubqueryPlanner* planner) {
+  NamedValues columns;
+  for (const std::uint16_t index : table.visible_columns) {
+    const auto& [name, type] = table.columns[index];
+    columns.push_back({name, make_column(1, index, type, name)});
+  }
+  // The rows of an index must be the same for all sessions.
+  TranslationContext context{time, clause != "CHECK"};
+  NameScope scope;
+  scope.add_relation(table.get_name(), std::move(columns));
+  return ExpressionTranslator(context, scope, planner).translate_predicate(node, clause);
+}
+
+void reject_current_time(const Expression& condition, std::string_view clause) {
+  if (is_computed(condition)) {
+    throw_unsupported(fmt::format("the current time in {}", clause));
+  }
 }
 
 // A key or check, with the column in whose definition it stands, if any.
@@ -41,18 +111,26 @@ std::optional<SqlType> find_serial_type(const ParseNode& type_name) {
   return std::nullopt;
 }
 
-void set_default(const ParseNode& node, const FormatContext& time, ColumnSchema& column) {
+void set_default(const ParseNode& constraint, const FormatContext& time, DefinitionPlanner& planner,
+                 ColumnSchema& column) {
   if (!column.computed_default.is_empty()) {
     throw SqlError(sqlstate::kSyntaxError, "multiple default values specified for column \"{}\"",
                    column.name);
   }
   TranslationContext context{time, false};
   NameScope scope;
-  ExpressionTranslator translator(context, scope);
-  const Expression value =
-      export_expression(*translator.convert_for_column(translator.translate_node(node),
-                                                       {column.name, SqlType(column.get_type())}),
-                        "DEFAULT");
+  ExpressionTranslator translator(context, scope, &planner);
+  const ExpressionPointer source = translator.convert_for_column(
+      translator.translate_node(constraint["raw_expr"]), {column.name, get_sql_type(column)});
+  if (source->is_function(SqlFunction::kScalar) && source->type == SqlTypeId::kUuid) {
+    column.computed_default = random_id();  // The library sets no version bits.
+    return;
+  }
+  const auto exported = planner.export_constraint(constraint, *source, "DEFAULT");
+  if (const auto* text = std::get_if<std::string>(&exported)) {
+    return add_encoded_annotation(column, "default_text", *text);
+  }
+  const auto& value = std::get<Expression>(exported);
   const bool is_local_current_time = column.modifier.variant == TypeVariant::kLocalTimestamp &&
                                      value.get_nodes().size() == 3 && is_computed(value) &&
                                      depends_on_time_zone(value);
@@ -65,14 +143,37 @@ void set_default(const ParseNode& node, const FormatContext& time, ColumnSchema&
   }
 }
 
+void set_identity(const ParseNode& constraint, SqlType type, ColumnSchema& column) {
+  if (!type.is_integer() || !column.computed_default.is_empty() ||
+      !column.default_value.is_null()) {
+    throw SqlError(type.is_integer() ? sqlstate::kSyntaxError : sqlstate::kInvalidParameterValue,
+                   "identity column \"{}\" must be an integer without a default", column.name);
+  }
+  for (const ParseNode& option : constraint.get_list("options")) {
+    const std::string_view name = option.get_text("defname");
+    if (name != "cache" &&
+        ((name != "start" && name != "increment") || option["arg"].get_constant_text() != "1")) {
+      throw_unsupported("an identity column that does not count 1, 2, 3 and so on");
+    }
+  }
+  column.is_nullable = false;
+  column.computed_default = next_value();
+  if (constraint.get_text("generated_when") == "a") {
+    add_annotation(column, "identity", "always");
+  }
+}
+
 ColumnSchema translate_column(const ParseNode& definition, const FormatContext& time,
-                              std::vector<PendingConstraint>& pending) {
+                              DefinitionPlanner& planner, std::vector<PendingConstraint>& pending) {
   if (definition.get_type() != "ColumnDef") {
     definition.reject_node();
   }
   definition.allow_fields({"colname", "typeName", "is_local", "constraints"});
   const std::optional<SqlType> serial_type = find_serial_type(definition["typeName"]);
-  const SqlType type = serial_type ? *serial_type : resolve_type(definition["typeName"]);
+  const SqlType type = serial_type
+                           ? *serial_type
+                           : resolve_declared_type(definition["typeName"], planner.get_schema(),
+                                                   planner.get_dependencies());
   if (!type.is_storable()) {
     throw_unsupported("a column of type " + to_string(type));
   }
@@ -84,12 +185,19 @@ ColumnSchema translate_column(const ParseNode& definition, const FormatContext& 
   if (column.name == kRowIdColumn) {
     throw SqlError(sqlstate::kDuplicateColumn, "column name \"{}\" is reserved", column.name);
   }
+  if (type.enum_type) {
+    add_encoded_annotation(column, "enum", *type.enum_type);
+  } else if (SqlType(column.get_type()) != type) {
+    add_annotation(column, "type", type.get_info().internal_name);
+  }
   for (const ParseNode& constraint : definition.get_list("constraints")) {
     const std::string_view kind = constraint.get_text("contype");
     if (kind == "CONSTR_NOTNULL") {
       column.is_nullable = false;
     } else if (kind == "CONSTR_DEFAULT") {
-      set_default(constraint["raw_expr"], time, column);
+      set_default(constraint, time, planner, column);
+    } else if (kind == "CONSTR_IDENTITY") {
+      set_identity(constraint, type, column);
     } else if (kind != "CONSTR_NULL") {
       pending.push_back({constraint, {column.name}});
     }
@@ -100,8 +208,11 @@ ColumnSchema translate_column(const ParseNode& definition, const FormatContext& 
 class TableBuilder {
  public:
   TableBuilder(const ParseNode& statement, const FormatContext& time,
-               const SchemaCache& other_tables)
-      : statement_(statement), time_(time), other_tables_(other_tables) {}
+               const SchemaCache& other_tables, std::string_view sql)
+      : statement_(statement),
+        time_(time),
+        other_tables_(other_tables),
+        planner_(other_tables, sql) {}
 
   TableSchema build_schema() {
     statement_.allow_fields({"relation", "tableElts", "options", "oncommit", "if_not_exists"});
@@ -120,9 +231,19 @@ class TableBuilder {
       set_option(option);
     }
     const SqlTable table(schema_);
+    choose_partition_key(table);
+    for (const SqlColumn& column : table.columns) {
+      add_type_check(column);
+    }
     for (const PendingConstraint& constraint : constraints_) {
       if (constraint.node["raw_expr"]) {
         add_check(constraint.node, table);
+      } else if (constraint.node["pktable"]) {
+        ForeignKey key =
+            translate_foreign_key(constraint.node, constraint.columns, table, other_tables_);
+        key.name = choose_name(constraint, "fkey");
+        add_encoded_annotation(schema_.columns[table.resolve_column(key.columns[0])], "foreign_key",
+                               key);
       }
     }
     return schema_;
@@ -133,10 +254,11 @@ class TableBuilder {
     std::set<std::string> column_names;
     for (const ParseNode& element : statement_.get_list("tableElts")) {
       if (element.get_type() == "Constraint") {
-        constraints_.push_back({element, element.get_names("keys")});
+        constraints_.push_back(
+            {element, element.get_names(element["pktable"] ? "fk_attrs" : "keys")});
         continue;
       }
-      schema_.columns.push_back(translate_column(element, time_, constraints_));
+      schema_.columns.push_back(translate_column(element, time_, planner_, constraints_));
       if (const std::string& name = schema_.columns.back().name;
           !column_names.insert(name).second) {
         throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" is defined more than once", name);
@@ -147,6 +269,9 @@ class TableBuilder {
   void add_key(const PendingConstraint& constraint) {
     const std::string_view kind =
         constraint.node.get_text("contype").substr(std::strlen("CONSTR_"));
+    if (kind == "FOREIGN") {
+      return;
+    }
     if (kind == "PRIMARY") {
       if (!schema_.primary_key.empty()) {
         throw SqlError(sqlstate::kInvalidTableDefinition,
@@ -159,24 +284,64 @@ class TableBuilder {
                                      .columns = constraint.columns,
                                      .annotation = kConstraintAnnotation});
     } else if (kind != "CHECK") {
-      throw_unsupported(kind == "FOREIGN"
-                            ? "FOREIGN KEY"
-                            : kind.substr(kind.starts_with("ATTR_") ? std::strlen("ATTR_") : 0));
+      throw_unsupported(kind.substr(kind.starts_with("ATTR_") ? std::strlen("ATTR_") : 0));
     }
     constraint.node.allow_fields({"contype", "conname", "keys", "raw_expr", "initially_valid"});
   }
 
-  void add_check(const ParseNode& node, const SqlTable& table) {
-    const Expression condition = translate_condition(node["raw_expr"], table, time_, "CHECK");
-    std::set<std::string> columns;
-    for (const ExpressionNode& operand : condition.get_nodes()) {
-      if (operand.opcode == Opcode::kColumn) {
-        columns.emplace(operand.value.get_string());
+  // Applications select rows by the first column of a key, which is a scan unless it chooses the
+  // partition. These types usually have too few values, or too few at a time, to spread the rows.
+  void choose_partition_key(const SqlTable& table) {
+    if (schema_.primary_key.size() < 2 || !schema_.partition_key.empty() || schema_.is_reference) {
+      return;
+    }
+    const SqlColumn& first = table.columns[table.definition->key_columns[0]];
+    if (first.type != SqlTypeId::kBool && first.type != SqlTypeId::kInt2 &&
+        first.type.get_category() != TypeCategory::kTime) {
+      schema_.partition_key = {first.name};
+    }
+  }
+
+  void add_type_check(const SqlColumn& typed) {
+    const auto has_column = [&](const std::vector<std::string>& names) {
+      return std::ranges::count(names, typed.name) > 0;
+    };
+    if (!typed.type.is_comparable() &&
+        (has_column(schema_.primary_key) ||
+         std::ranges::any_of(schema_.unique_keys, has_column, &UniqueKeySchema::columns))) {
+      throw_unsupported("a key of type " + to_string(typed.type));
+    }
+    // The library and `tessdb import` see bytes.
+    if (typed.type == SqlTypeId::kUuid) {
+      schema_.checks.push_back({choose_name({{}, {typed.name}}, "uuid"),
+                                get_length(column(typed.name)) == typed.type.get_info().size});
+    }
+    if (typed.type.enum_type) {
+      Expression has_label = is_null(column(typed.name));
+      for (const std::string& label : typed.type.enum_type->labels) {
+        has_label = has_label || column(typed.name) == Value(label);
       }
+      schema_.checks.push_back({choose_name({{}, {typed.name}}, "enum"), has_label});
+    }
+  }
+
+  void add_check(const ParseNode& node, const SqlTable& table) {
+    const ExpressionPointer predicate =
+        translate_row_predicate(node["raw_expr"], table, time_, "CHECK", &planner_);
+    ExpressionList references;
+    collect_columns(predicate, references);
+    std::set<std::string> columns;
+    for (const ExpressionPointer& reference : references) {
+      columns.emplace(reference->value.get_string());
     }
     const auto named_end = columns.size() == 1 ? columns.end() : columns.begin();
-    schema_.checks.push_back(
-        {choose_name({node, {columns.begin(), named_end}}, "check"), condition});
+    const std::string name = choose_name({node, {columns.begin(), named_end}}, "check");
+    const auto exported = planner_.export_constraint(node, *predicate, "CHECK");
+    if (const auto* text = std::get_if<std::string>(&exported)) {
+      return add_encoded_annotation(schema_.columns[0], "check", StoredCheck{name, *text});
+    }
+    reject_current_time(std::get<Expression>(exported), "CHECK");
+    schema_.checks.push_back({name, std::get<Expression>(exported)});
   }
 
   std::string choose_name(const PendingConstraint& constraint, std::string_view suffix) {
@@ -210,6 +375,7 @@ class TableBuilder {
   ParseNode statement_;
   FormatContext time_;
   const SchemaCache& other_tables_;
+  DefinitionPlanner planner_;
   TableSchema schema_;
   std::vector<PendingConstraint> constraints_;
   std::set<std::string> constraint_names_;
@@ -219,27 +385,18 @@ class TableBuilder {
 
 Expression translate_condition(const ParseNode& node, const SqlTable& table,
                                const FormatContext& time, std::string_view clause) {
-  NamedValues columns;
-  for (const std::uint16_t index : table.visible_columns) {
-    const auto& [name, type] = table.columns[index];
-    columns.push_back({name, make_column(1, index, type, name)});
-  }
-  // The rows of an index must be the same for all sessions.
-  TranslationContext context{time, clause != "CHECK"};
-  NameScope scope;
-  scope.add_relation(table.get_name(), std::move(columns));
-  Expression condition = export_expression(
-      *ExpressionTranslator(context, scope).translate_predicate(node, clause), clause);
-  if (is_computed(condition)) {
-    throw_unsupported(fmt::format("the current time in {}", clause));
-  }
+  Expression condition =
+      export_expression(*translate_row_predicate(node, table, time, clause, nullptr), clause);
+  reject_current_time(condition, clause);
   return condition;
 }
 
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time) {
   std::vector<PendingConstraint> constraints;
-  ColumnSchema column = translate_column(definition, time, constraints);
+  const SchemaCache no_objects;
+  DefinitionPlanner planner(no_objects, "");
+  ColumnSchema column = translate_column(definition, time, planner, constraints);
   if (depends_on_time_zone(column.computed_default) && !is_computed(column.computed_default)) {
     move_default_to_annotation(column, time);
   }
@@ -274,8 +431,36 @@ std::string generate_object_name(std::string_view table, const std::vector<std::
 }
 
 TableSchema translate_table(const ParseNode& statement, const FormatContext& time,
-                            const SchemaCache& schema) {
-  return TableBuilder(statement, time, schema).build_schema();
+                            const SchemaCache& schema, std::string_view sql) {
+  return TableBuilder(statement, time, schema, sql).build_schema();
+}
+
+TableSchema translate_sequence(const ParseNode& statement) {
+  statement.allow_fields({"sequence", "options", "if_not_exists"});
+  std::map<std::string_view, std::int64_t> numbers;
+  for (const ParseNode& option : statement.get_list("options")) {
+    const std::string_view name = option.get_text("defname");
+    if (name == "owned_by" || (name == "cycle" && option["arg"].get_constant_text() == "true")) {
+      throw_unsupported("a sequence with OWNED BY or CYCLE");
+    }
+    if (name == "as" && resolve_type(option["arg"]) != SqlTypeId::kInt8) {
+      throw_unsupported("a sequence of another type than bigint");
+    }
+    if (option["arg"] && name != "as" && name != "cycle") {
+      numbers[name] =
+          parse_text_value(SqlTypeId::kInt8, option["arg"].get_constant_text(), {}).get_int64();
+    }
+  }
+  numbers.insert({{"minvalue", 1}, {"maxvalue", INT64_MAX}, {"increment", 1}});
+  numbers.emplace("start", numbers["minvalue"]);
+  if (numbers["increment"] <= 0 || numbers["maxvalue"] != INT64_MAX) {
+    throw_unsupported("a sequence with MAXVALUE, or with an increment below 1");
+  }
+  ColumnSchema column{
+      .name = "number", .type = ValueType::kInt64, .computed_default = next_value()};
+  add_encoded_annotation(column, "sequence",
+                         SequenceOptions{numbers["start"], numbers["increment"]});
+  return {get_relation_name(statement["sequence"]), {column}, {column.name}};
 }
 
 }  // namespace tessdb::gateway

@@ -21,8 +21,11 @@ std::string generate_object_name(std::string_view table, const std::vector<std::
                                  absl::FunctionRef<bool(const std::string&)> is_taken);
 
 // `statement` is a CreateStmt. Generated names differ from those of the indexes in `schema`.
+// `sql` is the text of its ParseTree, for the defaults and checks that only the gateway computes.
 TableSchema translate_table(const ParseNode& statement, const FormatContext& time,
-                            const SchemaCache& schema = {});
+                            const SchemaCache& schema = {}, std::string_view sql = {});
+// `statement` is CREATE SEQUENCE.
+TableSchema translate_sequence(const ParseNode& statement);
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time);
 // Translates a CHECK or the predicate of an index.

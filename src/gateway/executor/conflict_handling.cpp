@@ -34,14 +34,13 @@ void TableExecutor::add_conflict_handling_step(const PrimaryKey& proposed_key) {
            : handles_conflict ? conflict.operation
                               : plan_.operation);
   pending_keys_.push_back(key);
-  pending_footprints_.insert(steps_.back().provided.begin(), steps_.back().provided.end());
 }
 
 std::optional<PrimaryKey> TableExecutor::find_unique_conflict() {
   for (const UniqueKeyFinder& finder : plan_.finders) {
-    if (pending_footprints_.contains(
-            get_unique_value_footprint(plan_, finder.unique_key_index, row_)) ||
-        pending_footprints_.contains(get_unknown_change_footprint(*plan_.target.table))) {
+    if (pending_conflict_keys_.contains(
+            get_variable_unique_key(plan_, finder.unique_key_index, row_)) ||
+        pending_conflict_keys_.contains(get_unknown_change_key(table_))) {
       flush_steps(Mode::kDryRun);
     }
     std::vector<Step> verifications;
@@ -51,14 +50,6 @@ std::optional<PrimaryKey> TableExecutor::find_unique_conflict() {
     }
     if (std::optional<PrimaryKey> key = read_row(std::move(verifications))) {
       return key;
-    }
-    if (std::ranges::count(plan_.padded_unique_keys, finder.unique_key_index) > 0) {
-      flush_steps(Mode::kDryRun);
-      std::vector<PrimaryKey> owners = find_padded_duplicates(
-          finder.unique_key_index, RowView(row_).subspan(plan_.variable_offset));
-      if (!owners.empty()) {
-        return std::move(owners.front());
-      }
     }
   }
   return std::nullopt;

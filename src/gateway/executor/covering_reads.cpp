@@ -89,9 +89,7 @@ Step CoveringReadFactory::make_existence_read(const SqlTablePointer& table, Prim
   if (!source) {
     source = build_keyed_read(*table, {}, key.size(), {});
   }
-  Step read(table, source, std::move(key));
-  read.needed = list_row_dependencies(*table, read.values);
-  return read;
+  return {table, source, std::move(key)};
 }
 
 void CoveringReadFactory::add_unique_lookups(const Step& step, const ValueRows& rows,
@@ -154,7 +152,7 @@ Step CoveringReadFactory::make_unique_lookup(const SqlTablePointer& table,
   }
   Step lookup(table, source, std::move(values));
   lookup.precedes_writes = true;
-  lookup.lock_key = find_unique_value_footprint(*table, key, row).value();
+  lookup.needed.clear();
   return lookup;
 }
 

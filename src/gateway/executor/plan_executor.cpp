@@ -2,13 +2,18 @@
 
 #include <set>
 
+#include "gateway/executor/generated_rows.h"
+#include "gateway/executor/locking_reads.h"
 #include "gateway/executor/row_pipeline.h"
+#include "gateway/executor/trigger_queue.h"
+#include "gateway/stack_space.h"
 
 namespace tessdb::gateway {
 namespace {
 
 using Mode = SqlTransaction::Mode;
 
+constexpr std::size_t kCopyBatchBytes = 2 * kMiB;
 // For statements such as `RETURNING *, id`. Each copy takes one ValueView per row.
 constexpr std::size_t kMaxFixedSizeCopyCount = 4;
 
@@ -49,8 +54,8 @@ bool is_infallible_summary(const Query& query) {
   return !query.write && query.filter.empty() && query.sources.size() == 1 &&
          !query.sources[0].read && query.sources[0].join_filter.empty() &&
          output.group_keys.empty() && output.group_filter.empty() && !output.is_distinct &&
-         output.sort_keys.empty() && !output.limit && !output.offset &&
-         has_infallible_values(output) &&
+         output.distinct_keys.empty() && output.sort_keys.empty() && !output.limit &&
+         !output.offset && has_infallible_values(output) &&
          output.aggregates.size() < kMaxBufferedRowBytes / kMaxRowSize &&
          std::ranges::all_of(output.aggregates, is_infallible);
 }
@@ -66,10 +71,22 @@ bool can_commit_with_write(const Plan& plan, const Query& query) {
           is_infallible_summary(plan.get_main_query()));
 }
 
-class PlanExecutor {
+bool has_nested_statements(const Plan& plan) { return plan.has_subqueries || plan.calls_routines; }
+
+class PlanExecutor final : public RowFunctionRunner {
  public:
-  PlanExecutor(const Plan& plan, const ExecutionContext& context)
-      : plan_(plan), context_(context) {}
+  // `parent` runs the statement of which `plan` is a subquery.
+  PlanExecutor(const Plan& plan, const ExecutionContext& context,
+               const PlanExecutor* parent = nullptr)
+      : plan_(plan), context_(context), parent_(parent) {
+    context_.evaluator.set_function_runner(this);
+    // Any expression may need further requests, so none of them is known to be the last.
+    if ((has_nested_statements(plan) && !plan.is_sole_call) || parent != nullptr) {
+      context_.ends_transaction = context_.is_whole_transaction = context_.begins_block = false;
+    }
+  }
+  PlanExecutor(const PlanExecutor&) = delete;
+  ~PlanExecutor() override { context_.evaluator.set_function_runner(nullptr); }
 
   std::uint64_t run_queries(RowSink sink) {
     std::size_t result_bytes = 0;
@@ -80,23 +97,58 @@ class PlanExecutor {
         if (context_.transaction.get_commit_epoch()) {
           return;
         }
-        check_buffer_size(rows.get_byte_count(), "a WITH query");
+        check_rows(rows, "a WITH query");
         check_buffer_size(result_bytes + rows.get_byte_count(), "the WITH clause",
-                          kMaxWithQueryBytes);
+                          std::max(kMaxWithQueryBytes, context_.transaction.get_buffer_limit()));
       });
       result_bytes += rows.get_byte_count();
       results_.push_back(std::move(rows));
       context_.transaction.finish_query();
     }
-    return run_query(plan_.get_main_query(), sink);
+    const std::uint64_t row_count = run_query(plan_.get_main_query(), sink);
+    triggers_.run_calls(context_);
+    return row_count;
+  }
+
+  void run_function(const RowFunction& function, RowView arguments, RowSink sink) override {
+    check_stack_space();
+    if (function.routine) {
+      return context_.routines->call_routine(function.routine, arguments, context_, sink);
+    }
+    if (function.kind != RowFunction::Kind::kQueries) {
+      return generate_rows(function, arguments, sink);
+    }
+    context_.task.yield_if_due();
+    // A subquery must not see the writes of its statement.
+    const auto suspension = context_.transaction.suspend_statement();
+    context_.transaction.finish_query();
+    for (const RowFunction::Branch& branch : function.branches) {
+      ExpressionEvaluator evaluator = context_.evaluator.make_nested(arguments);
+      std::vector<Value> values(branch.values.size());
+      PlanExecutor(*branch.plan, context_.replace_evaluator(evaluator), this)
+          .run_queries([&](RowView row) {
+            for (std::size_t index = 0; index < values.size(); ++index) {
+              values[index] = evaluator.evaluate_expression(*branch.values[index], row);
+            }
+            sink(std::vector<ValueView>(values.begin(), values.end()));
+          });
+    }
   }
 
  private:
+  void check_rows(const RowBuffer& rows, std::string_view subject) const {
+    check_buffer_size(rows.get_byte_count(), subject, context_.transaction.get_buffer_limit());
+  }
+
   std::uint64_t run_query(const Query& query, RowSink sink) {
     RowPipeline pipeline(query, context_.evaluator, sink);
     RowBuffer rows(query.row_width);
     if (!pipeline.is_complete() && context_.evaluator.check_predicates(query.filter, {})) {
       rows.add_null_row();
+    }
+    if (query.lock_wait == LockWait::kSkip && rows.size() > 0) {
+      read_unlocked_rows(query, context_, pipeline);
+      return pipeline.finish_rows();
     }
     for (const Source& source : query.sources) {
       if (&source == &query.sources.back() && !query.write) {
@@ -109,7 +161,10 @@ class PlanExecutor {
       RowBuffer joined_rows(query.row_width);
       join_source(query, source, rows, [&](RowView row) {
         joined_rows.add_row(row);
-        check_buffer_size(joined_rows.get_byte_count(), query.write ? "the write" : "the join");
+        check_rows(joined_rows, query.write ? "the write" : "the join");
+        if (query.write && &source == &query.sources.back()) {
+          context_.transaction.check_statement_size(joined_rows.size());
+        }
         return true;
       });
       rows = std::move(joined_rows);
@@ -140,9 +195,10 @@ class PlanExecutor {
       return consume_joined(row);
     };
     if (source.read) {
-      read_table(query, source, inputs, consume_candidate);
+      defer_rows(query, consume_candidate,
+                 [&](RowConsumer consumer) { read_table(query, source, inputs, consumer); });
     } else {
-      read_query_result(source, inputs, consume_candidate);
+      read_computed_rows(source, inputs, consume_candidate);
     }
     for (std::size_t index = 0; index < is_matched.size(); ++index) {
       if (!is_matched[index]) {
@@ -151,8 +207,31 @@ class PlanExecutor {
     }
   }
 
+  // A transaction cannot start a request while it passes on the rows of another one.
+  void defer_rows(const Query& query, RowConsumer consume,
+                  absl::FunctionRef<void(RowConsumer)> produce) {
+    if (!has_nested_statements(plan_)) {
+      return produce(consume);
+    }
+    RowBuffer rows(query.row_width);
+    std::vector<std::size_t> input_indexes;
+    produce([&](std::size_t input_index, RowView row) {
+      rows.add_row(row);
+      input_indexes.push_back(input_index);
+      check_rows(rows, "a statement with a subquery or a function");
+      return true;
+    });
+    for (std::size_t index = 0; index < rows.size() && consume(input_indexes[index], rows[index]);
+         ++index) {
+      context_.task.yield_periodically();
+    }
+  }
+
   void read_table(const Query& query, const Source& source, const RowBuffer& inputs,
                   RowConsumer consume) {
+    if (query.lock_wait == LockWait::kFail) {
+      lock_rows_without_waiting(*source.read, context_, inputs);
+    }
     const bool is_only_request = is_single_read(plan_, context_);
     TableExecutor executor(*source.read, context_, inputs, consume);
     if (is_only_request && inputs.size() > 0 && source.read->access.kind == KeyKind::kScan) {
@@ -160,6 +239,9 @@ class PlanExecutor {
     }
     if (is_only_request) {
       executor.disable_tracking();
+    }
+    if (query.output.is_presorted) {
+      executor.require_order();
     }
     // The gateway itself retries a statement that is a whole transaction.
     if (query.locks_rows && context_.may_lock_rows && !context_.is_whole_transaction) {
@@ -171,10 +253,35 @@ class PlanExecutor {
     executor.flush_steps(is_only_request ? Mode::kCommit : Mode::kDryRun);
   }
 
-  void read_query_result(const Source& source, const RowBuffer& inputs, RowConsumer consume) {
-    const RowBuffer& result = results_[source.query_index];
+  RowBuffer compute_call_rows(const SqlExpression& call, RowView input) {
+    std::vector<Value> arguments;
+    for (const ExpressionPointer& operand : call.operands) {
+      arguments.push_back(context_.evaluator.evaluate_expression(*operand, input));
+    }
+    RowBuffer rows(call.row_function->columns.size());
+    run_function(*call.row_function, std::vector<ValueView>(arguments.begin(), arguments.end()),
+                 [&](RowView row) {
+                   rows.add_row(row);
+                   if (!context_.transaction.get_commit_epoch()) {
+                     check_rows(rows, "a function or subquery in FROM");
+                   }
+                 });
+    return rows;
+  }
+
+  // `source` is a call or the result of a WITH query.
+  void read_computed_rows(const Source& source, const RowBuffer& inputs, RowConsumer consume) {
+    const PlanExecutor* owner = this;
+    for (std::size_t depth = 0; depth < source.query_depth; ++depth) {
+      owner = owner->parent_;
+    }
+    std::optional<RowBuffer> call_rows;
     std::vector<ValueView> row;
     for (std::size_t input_index = 0; input_index < inputs.size(); ++input_index) {
+      if (source.call && (source.is_lateral || input_index == 0)) {
+        call_rows = compute_call_rows(*source.call, inputs[input_index]);
+      }
+      const RowBuffer& result = call_rows ? *call_rows : owner->results_[source.query_index];
       row.assign(inputs[input_index].begin(), inputs[input_index].end());
       for (std::size_t index = 0; index < result.size(); ++index) {
         if (!context_.transaction.get_commit_epoch()) {
@@ -190,9 +297,17 @@ class PlanExecutor {
 
   void write_rows(const Query& query, const RowBuffer& inputs, RowPipeline& pipeline) {
     const auto consume = [&](std::size_t /*input_index*/, RowView row) {
+      triggers_.add_row(query, row, context_.evaluator);
       pipeline.add_row(row);
       return true;
     };
+    defer_rows(query, consume,
+               [&](RowConsumer consumer) { execute_write(query, inputs, consumer); });
+  }
+
+  void execute_write(const Query& query, const RowBuffer& inputs, RowConsumer consume) {
+    // An attempt that fails later would use up values of sequences.
+    context_.transaction.check_statement_size(inputs.size() * query.inserted_rows.size());
     TableExecutor executor(*query.write, context_, inputs, consume);
     context_.evaluator.expect_rows(inputs.size() *
                                    std::max<std::size_t>(query.inserted_rows.size(), 1));
@@ -212,81 +327,34 @@ class PlanExecutor {
   }
 
   const Plan& plan_;
-  const ExecutionContext& context_;
+  ExecutionContext context_;
+  const PlanExecutor* parent_;
+  TriggerQueue triggers_;
   std::vector<RowBuffer> results_;  // Of the queries before the main one.
 };
-
-// Returns std::nullopt if a value is invalid. The statement fails only if it uses that value.
-std::optional<std::vector<Value>> compute_program_parameters(const SingleProgram& program,
-                                                             ExpressionEvaluator& evaluator) {
-  try {
-    std::shared_ptr<OperationTemplate::DeferredError> deferred;
-    std::vector<Value> values = program.parameters->compute_arguments(evaluator, {}, deferred);
-    return deferred ? std::nullopt : std::optional(std::move(values));
-  } catch (const SqlError& error) {
-    if (!error.is_data_exception()) {
-      throw;
-    }
-    return std::nullopt;
-  }
-}
-
-// `values` are those of the program's parameters.
-Footprint get_lock_key(const SingleProgram::KnownKey& key, const std::vector<Value>& values) {
-  const TableOperation& write = *key.write;
-  const Table& table = write.target.get_definition();
-  const bool is_unique_key = write.access.kind == KeyKind::kUnique;
-  const std::size_t offset = is_unique_key ? write.variable_offset : write.target.offset;
-  const std::vector<std::uint16_t>& columns =
-      is_unique_key ? table.unique_keys[write.access.unique_key_index].columns : table.key_columns;
-  std::vector<ValueView> row(offset + table.schema.columns.size());
-  for (std::size_t index = 0; index < key.parameter_indexes.size(); ++index) {
-    row[offset + columns[index]] = values[key.parameter_indexes[index]];
-  }
-  return is_unique_key ? get_unique_value_footprint(write, write.access.unique_key_index, row)
-                       : get_row_footprint(write, row);
-}
-
-std::uint64_t run_single_program(const Plan& plan, const std::vector<Value>& values,
-                                 const ExecutionContext& context, RowSink sink) {
-  const SingleProgram& program = *plan.single_program;
-  SqlTransaction::Request request{
-      program.transaction,
-      {values.begin(), values.begin() + static_cast<std::ptrdiff_t>(program.parameter_count)},
-      plan.has_write()};
-  for (const SqlTablePointer& table : plan.tables) {
-    request.tables.push_back(table.get());
-  }
-  for (const SingleProgram::KnownKey& key : program.known_keys) {
-    request.written_keys.push_back(get_lock_key(key, values));
-  }
-  const TransactionResult result = context.transaction.execute_request(std::move(request));
-  const OperationResult& output = result[result.size() - 1];
-  if (output.has_row() && plan.get_main_query().returns_rows) {
-    sink(output.get_rows()[0]);
-  }
-  return output.get_row_count();
-}
 
 }  // namespace
 
 bool is_single_read(const Plan& plan, const ExecutionContext& context) {
   const Query& query = plan.get_main_query();
   return context.is_whole_transaction && plan.queries.size() == 1 && query.sources.size() == 1 &&
-         !query.write;
+         !query.write && !has_nested_statements(plan) && query.lock_wait == LockWait::kBlock;
 }
 
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink) {
-  if (plan.single_program && context.is_whole_transaction) {
-    if (const auto values = compute_program_parameters(*plan.single_program, context.evaluator)) {
-      return run_single_program(plan, *values, context, sink);
+  if (context.is_whole_transaction) {
+    if (const std::optional<std::uint64_t> row_count =
+            context.routines->run_as_program(plan, context, sink)) {
+      return *row_count;
     }
   }
   const bool has_write = plan.has_write();
   if (has_write) {
     context.transaction.record_write_statement();
   }
-  if (!has_write && !plan.locks_rows()) {
+  const auto size_guard = context.transaction.set_statement_size(has_write ? StatementSize::kBounded
+                                                                           : StatementSize::kAny);
+  if (!plan.may_write() && !plan.locks_rows() && !plan.has_subqueries) {
     return PlanExecutor(plan, context).run_queries(sink);
   }
   // The statement can start again as long as the client has none of its rows.
@@ -294,13 +362,13 @@ std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, Ro
   const std::uint64_t row_count = PlanExecutor(plan, context).run_queries([&](RowView row) {
     rows.add_row(row);
     if (!context.transaction.get_commit_epoch()) {
-      check_buffer_size(rows.get_byte_count(), "the result");
+      check_buffer_size(rows.get_byte_count(), "the result",
+                        context.transaction.get_buffer_limit());
     }
   });
-  if (has_write && context.ends_transaction) {
+  if (plan.may_write() && context.ends_transaction) {
     context.transaction.commit();
   }
-  context.transaction.admit_writers();  // The client may fetch slowly.
   for (std::size_t index = 0; index < rows.size(); ++index) {
     sink(rows[index]);
   }
@@ -312,14 +380,24 @@ std::uint64_t execute_insertions(const Plan& plan, const ExecutionContext& conte
   const Query& query = plan.get_main_query();
   RowBuffer inputs(query.row_width);
   inputs.add_null_row();
-  const auto ignore_row = [](std::size_t /*input_index*/, RowView /*row*/) { return true; };
-  TableExecutor executor(*query.write, context, inputs, ignore_row);
+  TriggerQueue triggers;
+  const auto consume = [&](std::size_t /*input_index*/, RowView row) {
+    triggers.add_row(query, row, context.evaluator);
+    return true;
+  };
+  const auto size_guard = context.transaction.set_statement_size(StatementSize::kBounded);
+  TableExecutor executor(*query.write, context, inputs, consume);
   std::uint64_t row_count = 0;
   for (; read_record(); ++row_count) {
     executor.add_insertion(0, query.inserted_rows[0]);
+    if (executor.uses_slices() && executor.get_pending_bytes() >= kCopyBatchBytes) {
+      executor.flush_steps(Mode::kDryRun);
+    }
   }
-  const bool commits = context.ends_transaction && !query.write->has_gateway_checks();
+  const bool commits =
+      context.ends_transaction && !query.write->has_gateway_checks() && query.triggers.empty();
   executor.flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
+  triggers.run_calls(context.replace_evaluator(context.evaluator));
   if (context.ends_transaction) {
     context.transaction.commit();
   }

@@ -4,6 +4,19 @@
 
 namespace tessdb::gateway {
 
+class RoutineCaller {
+ public:
+  virtual ~RoutineCaller() = default;
+
+  // With `context.is_whole_transaction` it may commit, and does so before it passes a row on.
+  virtual void call_routine(const RoutinePointer& routine, RowView arguments,
+                            const ExecutionContext& context, RowSink sink) = 0;
+  // Likewise for a plan that is the whole transaction. Returns std::nullopt if it has done nothing.
+  virtual std::optional<std::uint64_t> run_as_program(const Plan& plan,
+                                                      const ExecutionContext& context,
+                                                      RowSink sink) = 0;
+};
+
 // Returns true if the statement is one read that is the whole transaction. It needs no validation,
 // and without a key it scans a snapshot.
 bool is_single_read(const Plan& plan, const ExecutionContext& context);

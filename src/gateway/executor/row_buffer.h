@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "gateway/expression/expression_evaluator.h"
 #include "gateway/memory_growth.h"
 #include "gateway/process_memory.h"
@@ -9,8 +7,6 @@
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
-
-using RowSink = absl::FunctionRef<void(RowView)>;
 
 // The memory for each intermediate result, and for the rows that wait in the portals of a session.
 inline constexpr std::size_t kMaxBufferedRowBytes = 64 * kMiB;

@@ -1,5 +1,7 @@
 #include "gateway/executor/row_grouper.h"
 
+#include "gateway/types/array_value.h"
+
 namespace tessdb::gateway {
 
 RowGrouper::RowGrouper(const Query& query, ExpressionEvaluator& evaluator)
@@ -27,7 +29,9 @@ void RowGrouper::add_row(RowView row) {
     if (!value.is_null()) {
       byte_count_ -= accumulator.value.get_view().get_string_size();
       accumulate_value(aggregate, value, accumulator);
-      byte_count_ += accumulator.value.get_view().get_string_size();
+      byte_count_ += aggregate.kind == AggregateKind::kArray
+                         ? sizeof(value) + value.get_view().get_string_size()
+                         : accumulator.value.get_view().get_string_size();
     }
   }
   check_buffer_size(byte_count_ + first_rows_.get_byte_count(), "grouping");
@@ -75,6 +79,10 @@ void RowGrouper::accumulate_value(const Aggregate& aggregate, ValueView value,
   switch (aggregate.kind) {
     case AggregateKind::kCount:
       return;
+    case AggregateKind::kArray:
+      check_array_size(accumulator.count);
+      accumulator.elements.emplace_back(value);
+      return;
     case AggregateKind::kMin:
     case AggregateKind::kMax:
       // As in PostgreSQL, the last of equal values, such as 1.0 and 1.00, is the result.
@@ -98,6 +106,9 @@ void RowGrouper::accumulate_value(const Aggregate& aggregate, ValueView value,
 Value RowGrouper::compute_result(const Aggregate& aggregate, const Accumulator& accumulator) {
   if (aggregate.kind == AggregateKind::kCount) {
     return accumulator.count;
+  }
+  if (!accumulator.elements.empty()) {
+    return make_array(accumulator.elements);
   }
   if (accumulator.count == 0 || !accumulator.value.is_null()) {
     return accumulator.value;

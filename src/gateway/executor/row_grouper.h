@@ -21,6 +21,7 @@ class RowGrouper {
     std::int64_t count = 0;
     __int128 integer_sum = 0;
     Value value;
+    std::vector<Value> elements;
   };
 
   std::size_t find_group(RowView row);

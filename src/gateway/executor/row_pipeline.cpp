@@ -1,7 +1,6 @@
 #include "gateway/executor/row_pipeline.h"
 
 #include "engine/program/conversion.h"
-#include "engine/program/operators.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -12,21 +11,6 @@ std::size_t get_row_bytes(const std::vector<Value>& row) {
     byte_count += value.get_view().get_string_size();
   }
   return byte_count;
-}
-
-bool is_ordered_before(const std::vector<SortKey>& keys, const std::vector<Value>& left,
-                       const std::vector<Value>& right) {
-  for (const SortKey& key : keys) {
-    const ValueView first = left[key.value_index];
-    const ValueView second = right[key.value_index];
-    if (first.is_null() != second.is_null()) {
-      return first.is_null() == key.has_nulls_first;
-    }
-    if (const int order = first.is_null() ? 0 : compare_values(first, second).value(); order != 0) {
-      return (order < 0) != key.is_descending;
-    }
-  }
-  return false;
 }
 
 }  // namespace
@@ -41,6 +25,9 @@ RowPipeline::RowPipeline(const Query& query, ExpressionEvaluator& evaluator, Row
       values_(plan_.values.size()) {
   if (plan_.is_grouped) {
     grouper_.emplace(query, evaluator);
+  }
+  while (plan_.is_distinct && distinct_columns_.size() < plan_.columns.size()) {
+    distinct_columns_.push_back(distinct_columns_.size());
   }
 }
 
@@ -92,24 +79,24 @@ void RowPipeline::project_row(RowView row) {
     row_bytes += values_[index].get_string_size();
     check_buffer_size(row_bytes, "a row of the result");
   }
-  if (plan_.is_distinct && is_duplicate()) {
+  if (plan_.is_distinct && is_duplicate(distinct_columns_)) {
     return;
   }
   if (plan_.sort_keys.empty()) {
     return emit_row();
   }
   byte_count_ += get_row_bytes(sorted_rows_.emplace_back(values_.begin(), values_.end()));
-  if (sorted_rows_.size() / 2 > limit_ + offset_) {
+  if (sorted_rows_.size() / 2 > limit_ + offset_ && plan_.distinct_keys.empty()) {
     sort_rows();
   }
   check_buffer_size(byte_count_, "ORDER BY");
 }
 
-bool RowPipeline::is_duplicate() {
+bool RowPipeline::is_duplicate(const std::vector<std::size_t>& value_indexes) {
   Buffer key;
-  for (std::size_t index = 0; index < plan_.columns.size(); ++index) {
+  for (const std::size_t index : value_indexes) {
     const ValueView value = values_[index];
-    const bool is_padded = plan_.columns[index].type == SqlTypeId::kChar && !value.is_null();
+    const bool is_padded = plan_.values[index]->type == SqlTypeId::kChar && !value.is_null();
     append_grouping_key(key, is_padded ? ValueView(trim_spaces(value.get_string())) : value);
   }
   if (!distinct_rows_.emplace(key.get_view()).second) {
@@ -125,12 +112,16 @@ void RowPipeline::sort_rows() {
   std::ranges::stable_sort(sorted_rows_, [&](const auto& left, const auto& right) {
     return is_ordered_before(plan_.sort_keys, left, right);
   });
-  for (; sorted_rows_.size() > limit_ + offset_; sorted_rows_.pop_back()) {
+  for (; sorted_rows_.size() > limit_ + offset_ && plan_.distinct_keys.empty();
+       sorted_rows_.pop_back()) {
     byte_count_ -= get_row_bytes(sorted_rows_.back());
   }
 }
 
 void RowPipeline::emit_row() {
+  if (!plan_.distinct_keys.empty() && is_duplicate(plan_.distinct_keys)) {
+    return;
+  }
   if (offset_ > 0) {
     --offset_;
   } else if (!is_complete()) {

@@ -13,6 +13,8 @@ class RowPipeline {
   void add_row(RowView row);
   // Returns true if further rows cannot change the output.
   [[nodiscard]] bool is_complete() const { return row_count_ >= limit_; }
+  // Returns LIMIT plus OFFSET. Precondition: no row has been added.
+  [[nodiscard]] std::uint64_t get_needed_row_count() const { return limit_ + offset_; }
   // Returns the number of output rows.
   std::uint64_t finish_rows();
 
@@ -20,7 +22,7 @@ class RowPipeline {
   std::optional<std::uint64_t> compute_count(const ExpressionPointer& count,
                                              std::string_view error_code);
   void project_row(RowView row);
-  bool is_duplicate();
+  bool is_duplicate(const std::vector<std::size_t>& value_indexes);
   void sort_rows();
   void emit_row();
 
@@ -32,6 +34,7 @@ class RowPipeline {
   std::uint64_t limit_;
   std::uint64_t row_count_ = 0;
   std::optional<RowGrouper> grouper_;
+  std::vector<std::size_t> distinct_columns_;
   boost::unordered_flat_set<std::string> distinct_rows_;
   std::vector<std::vector<Value>> sorted_rows_;
   std::size_t byte_count_ = 0;

@@ -29,11 +29,17 @@ struct ChangeSubmitter {
   void operator()(const ReplaceTables& change) {
     client.replace_tables_async(change.replacements, change.unchanged_since, callback);
   }
+  void operator()(const ChangeSqlObjects& change) {
+    client.change_sql_objects_async(change.changes, callback);
+  }
   void operator()(const FinishIndex& /*change*/) {
     TESSDB_CHECK(false, "no statement finishes an index");
   }
   void operator()(const FinishRestore& /*change*/) {
     TESSDB_CHECK(false, "no statement finishes a restore");
+  }
+  void operator()(const FinishCharMigration& /*change*/) {
+    TESSDB_CHECK(false, "no statement finishes a migration");
   }
 
   AsyncClient& client;

@@ -3,8 +3,10 @@
 #include <absl/strings/match.h>
 
 #include "engine/program/program_errors.h"
+#include "gateway/executor/covering_reads.h"
 #include "gateway/executor/unordered_reads.h"
 #include "gateway/runtime/reply_reservation.h"
+#include "io/poller.h"
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
@@ -18,11 +20,9 @@ constexpr std::size_t kMaxRepeatedObservationCount = 16;
 // other until they time out, so they wait in a few queues, which are locks with the lowest keys.
 constexpr std::ptrdiff_t kMaxUnqueuedValidationCount = 64;
 constexpr std::uint64_t kWideRequestQueueCount = 4;
+constexpr std::size_t kMaxLeasedRowCount = 16;  // Each takes a request.
+constexpr std::size_t kMaxTriedLeaseCount = 1024;
 constexpr std::size_t kMaxLargeReplyBytes = kMaxRemoteResultsSize + kMaxResultsSize;
-
-[[noreturn]] void throw_repeated_access() {
-  throw_unsupported("access to rows that a WITH query of the same statement may have written");
-}
 
 // Unlike the other limits, these concern one row and not the whole request.
 bool exceeds_row_limit(const TransactionResult& result) {
@@ -54,14 +54,6 @@ bool is_revealing_error(const Selection& selection, const TransactionResult& res
           (std::ranges::count(kValueErrors, result.get_code()) > 0 || exceeds_row_limit(result)));
 }
 
-std::vector<Footprint> list_exclusion_keys(std::span<const SqlTable* const> tables) {
-  std::vector<Footprint> keys;
-  for (const SqlTable* table : tables) {
-    keys.push_back(~get_table_footprint(*table));
-  }
-  return keys;
-}
-
 // The reply to a commit cannot be refused, whereas that to a dry run needs only its actual size.
 bool lacks_reply_memory(const std::vector<Step>& steps) {
   std::size_t byte_count = 0;
@@ -71,28 +63,36 @@ bool lacks_reply_memory(const std::vector<Step>& steps) {
   return !can_reserve_reply(std::min(byte_count, kMaxResultsSize));
 }
 
-// Sets Step::last_unique_update_offset.
+// Sets Step::group_end_offset.
 void link_unique_updates(std::span<Step> steps) {
   while (!steps.empty() && !steps.back().updates_unique_columns) {
     steps = steps.first(steps.size() - 1);
   }
   for (Step& step : steps) {
-    step.last_unique_update_offset = &steps.back() - &step;
+    step.group_end_offset = &steps.back() - &step;
   }
 }
 
 }  // namespace
 
-SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task)
+SqlTransaction::SqlTransaction(ClusterContext& cluster, SessionTask& task,
+                               TransactionLeases* leases)
     : cluster_(cluster),
       task_(task),
+      leases_(leases),
       start_time_(cluster.client.get_cluster_time()),
       row_locks_(cluster.row_locks, RowLockTable::Mode::kExclusive, task) {}
 
 SqlTransaction::~SqlTransaction() {
+  release_leases();
   if (id_ && !commit_epoch_) {
     cluster_.client.get_outcome_async(*id_, [](const OutcomeResult& /*outcome*/) {});
   }
+}
+
+void SqlTransaction::throw_repeated_access() {
+  throw_unsupported(
+      "access to rows that a WITH query or another part of the same statement may have written");
 }
 
 bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit) {
@@ -104,24 +104,28 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   }
   const std::size_t first_index = steps_.size();
   const bool can_release_claims = request_released_values(steps);
-  mode = can_release_claims || (mode == Mode::kCommit && lacks_reply_memory(steps)) ? Mode::kDryRun
-                                                                                    : mode;
+  mode = can_release_claims || slices_ || (mode == Mode::kCommit && lacks_reply_memory(steps))
+             ? Mode::kDryRun
+             : mode;
   link_unique_updates(steps);
   for (Step& step : steps) {
-    if (steps_.has_dependency(step, statement_begin_, query_begin_)) {
+    if (steps_.get_dependencies().has_dependency(step, statement_begin_.step_count,
+                                                 query_begin_.step_count) ||
+        (hidden_begin_.step_count < hidden_end_.step_count &&
+         steps_.get_dependencies().has_dependency(step, hidden_begin_.step_count,
+                                                  hidden_end_.step_count))) {
       throw_repeated_access();
     }
     steps_.add_step(std::move(step));
   }
   steps_.check_size();
+  are_steps_validated_ = true;
+  are_slices_validated_ = false;
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
                                     : order_large_read(evaluate_new_steps(first_index));
   if (can_outlive_error_ && is_revealing_error(evaluation.selection, evaluation.result)) {
     throw_validated_error(evaluation, first_index);
-  }
-  if (evaluation.result.get_code() == ErrorCode::kDuplicateKey) {
-    check_restored_value(evaluation, first_index);
   }
   check_result(evaluation);
   if (!evaluation.result.has_results()) {
@@ -148,16 +152,28 @@ void SqlTransaction::record_results(const Evaluation& evaluation, Mode mode, Res
   }
 }
 
-TransactionResult SqlTransaction::execute_request(Request request) {
-  TransactionResult result = submit_request(std::move(request), Mode::kCommit, {});
-  if (result.get_code() == ErrorCode::kConditionFailed) {
-    throw_repeated_access();
-  }
-  throw_if_failed(result.get_status(), result.get_id());
-  if (!result.has_results()) {
+TransactionResult SqlTransaction::execute_request(Request request, Mode mode) {
+  TransactionResult result = submit_request(std::move(request), mode, {});
+  if (result.is_ok() && !result.has_results()) {
     throw_results_discarded();
   }
   return result;
+}
+
+void SqlTransaction::add_executed_step(Step step, const OperationResult& result) {
+  has_write_statement_ |= step.is_write();
+  steps_.record_result(steps_.add_step(std::move(step)), result);
+}
+
+bool SqlTransaction::needs_leases(std::span<const SqlTablePointer> tables) {
+  if (leases_ == nullptr) {
+    return false;
+  }
+  const TimePoint now = read_clock();
+  leases_->begin_attempt(now);
+  return std::ranges::any_of(tables, [&](const SqlTablePointer& table) {
+    return leases_->is_contended(*table->definition, now);
+  });
 }
 
 void SqlTransaction::throw_results_discarded() const {
@@ -172,8 +188,11 @@ void SqlTransaction::commit() {
   if (commit_epoch_) {
     return;
   }
+  if (slices_) {
+    return commit_with_slices();
+  }
   // All results of a read-only transaction held at its last validation.
-  if (!id_ && !steps_.has_write()) {
+  if (!id_ && !steps_.get_dependencies().has_write()) {
     if (waits_for_durability_ && !is_empty() && std::exchange(has_write_statement_, false)) {
       cluster_.wait_until_durable(task_, read_epoch_);
     }
@@ -185,28 +204,88 @@ void SqlTransaction::commit() {
 std::optional<Epoch> SqlTransaction::commit_and_restart() {
   commit();
   task_.set_memory_checks(true);
-  statement_begin_ = 0;
+  statement_begin_ = {};
   discard_statement();
+  id_.reset();
+  has_used_id_ = false;
   return std::exchange(commit_epoch_, std::nullopt);
 }
 
-bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<Footprint> keys) {
+bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<ConflictKey> keys) {
   if (keys.empty()) {
     return false;
   }
+  share_table_lock(table);
+  return row_locks_.acquire_locks(std::move(keys));
+}
+
+bool SqlTransaction::try_lock_row(const SqlTablePointer& table, ConflictKey lock_key,
+                                  PrimaryKey key) {
+  share_table_lock(*table);
+  if (!row_locks_.try_acquire_lock(lock_key)) {
+    return false;
+  }
+  if (leases_ == nullptr || ++tried_lease_count_ > kMaxTriedLeaseCount) {
+    return true;
+  }
+  Step read = CoveringReadFactory().make_existence_read(table, std::move(key));
+  read.lease_mode = LeaseMode::kExclusiveIfFree;
+  const Status status = submit_steps({{&read}}, Mode::kDryRun).result.get_status();
+  if (status.get_code() == ErrorCode::kConflict) {
+    row_locks_.release_lock(lock_key);
+    return false;
+  }
+  throw_if_error(status);
+  return true;
+}
+
+void SqlTransaction::share_table_lock(const SqlTable& table) {
   const auto [entry, is_new] =
-      table_locks_.try_emplace(get_table_footprint(table), cluster_.row_locks,
+      table_locks_.try_emplace(get_table_conflict_key(*table.definition), cluster_.row_locks,
                                RowLockTable::Mode::kCommit, task_, RowLockTable::Scope::kTable);
   if (is_new) {
     // A waiting range write may depend on a session that waits for this one's rows.
     entry->second.acquire_locks({entry->first}, table_locks_.size() > 1);
   }
-  return row_locks_.acquire_locks(std::move(keys));
 }
 
-void SqlTransaction::exclude_writers(std::span<const SqlTable* const> tables) {
-  if (!tables.empty()) {
-    write_exclusion_.emplace(cluster_.row_locks, list_exclusion_keys(tables), task_);
+// A common order avoids deadlocks among single statements.
+void SqlTransaction::lease_rows(const SqlTablePointer& table, std::vector<PrimaryKey> keys) {
+  if (leases_ == nullptr || keys.size() > kMaxLeasedRowCount) {
+    return;
+  }
+  CoveringReadFactory factory;
+  std::map<std::string, Step> reads;
+  for (PrimaryKey& key : keys) {
+    const std::string encoded_key = encode_to_string(key);
+    reads.emplace(encoded_key, factory.make_existence_read(table, std::move(key)));
+  }
+  for (auto& [encoded_key, read] : reads) {
+    read.lease_mode = LeaseMode::kExclusive;
+    throw_if_error(submit_steps({{&read}}, Mode::kDryRun).result.get_status());
+  }
+}
+
+LeaseMode SqlTransaction::choose_lease_mode(const Selection& selection) {
+  const TimePoint now = read_clock();
+  leases_->begin_attempt(now);
+  if (const std::optional<LeaseMode> mode = selection.empty() || !selection.back().is_new()
+                                                ? std::nullopt
+                                                : selection.back().step->lease_mode;
+      mode && (selection.size() == 1 || mode == LeaseMode::kNone)) {
+    return *mode;
+  }
+  return std::ranges::any_of(selection,
+                             [&](const SelectedStep& selected) {
+                               return leases_->is_contended(*selected.step->table->definition, now);
+                             })
+             ? LeaseMode::kShared
+             : LeaseMode::kNone;
+}
+
+void SqlTransaction::release_leases() {
+  if (leases_ != nullptr) {
+    leases_->end_transaction(commit_epoch_.has_value(), read_clock());
   }
 }
 
@@ -225,15 +304,21 @@ void SqlTransaction::check_unconfirmed_tables() const {
 }
 
 void SqlTransaction::discard_statement() {
-  steps_.remove_steps(statement_begin_);
+  if (slices_) {
+    discard_statement_slices();
+  }
+  steps_.remove_steps(statement_begin_.step_count);
   query_begin_ = statement_begin_;
   if (is_empty()) {
     snapshot_ = {};
+    if (leases_ != nullptr) {
+      leases_->restart_attempt();
+    }
   }
 }
 
 void SqlTransaction::discard_unexecuted_steps() {
-  for (Step& step : steps_.remove_steps(std::min(statement_begin_, steps_.size()))) {
+  for (Step& step : steps_.remove_steps(std::min(statement_begin_.step_count, steps_.size()))) {
     if (!step.fingerprint.empty()) {
       steps_.add_step(std::move(step));
     }
@@ -358,16 +443,27 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
       request.tables.push_back(step.table.get());
     }
     request.has_write |= step.is_write();
+    request.is_bounded |=
+        size_ == StatementSize::kBounded && selected.is_new() &&
+        (step.is_range() || step.operation->operation.key.kind == KeyKind::kPrefix);
     const std::size_t result_size = step.compute_max_result_size();
     request.max_reply_bytes = std::min(request.max_reply_bytes + result_size, kMaxResultsSize);
     request.returns_new_values |= selected.is_new() && result_size > 0;
     if (step.is_write() && mode == Mode::kCommit) {
-      step.is_range() ? request.written_tables.push_back(get_table_footprint(*step.table))
-                      : request.written_keys.push_back(step.lock_key);
+      step.is_range()
+          ? request.written_tables.push_back(get_table_conflict_key(*step.table->definition))
+          : request.written_keys.push_back(step.lock_key);
     }
   }
   request.is_wide =
       std::ranges::count(selection, false, &SelectedStep::is_new) > kMaxUnqueuedValidationCount;
+  if (leases_ != nullptr && mode == Mode::kDryRun) {
+    request.lease_mode = choose_lease_mode(selection);
+    // It names the partitions to release. A range has all, and a read set would limit its size.
+    options.returns_read_set |=
+        request.lease_mode != LeaseMode::kNone && !request.is_wide &&
+        std::ranges::none_of(selection, &Step::is_range, &SelectedStep::step);
+  }
   TransactionResult result = submit_request(std::move(request), mode, options);
   return {std::move(selection), std::move(result)};
 }
@@ -376,24 +472,21 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
                                                  TransactionOptions options) {
   const bool has_write = request.has_write || id_;
   const bool is_commit = has_write && mode == Mode::kCommit;
-  RowLockSet exclusion_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
-  // The owner of an exclusion may be waiting for this transaction's locks.
-  if (is_commit && cluster_.row_locks.has_write_exclusions() && table_locks_.empty() &&
-      !write_exclusion_) {
-    exclusion_locks.acquire_locks(list_exclusion_keys(request.tables));
-  }
   RowLockSet range_locks(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_,
                          RowLockTable::Scope::kTable);
-  for (const Footprint table : request.written_tables) {
+  for (const ConflictKey table : request.written_tables) {
     table_locks_.erase(table);
     cluster_.row_locks.wait_for_current_holders(table, task_);
   }
   range_locks.acquire_locks(std::move(request.written_tables));
   RowLockSet commit_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
-  commit_locks.acquire_locks(std::move(request.written_keys));
-  // Taken last, so that its owner waits for no other session.
+  // The holders of this lock and the next may be waiting for this transaction's leases.
+  if (leases_ == nullptr || !leases_->has_shared_leases()) {
+    commit_locks.acquire_locks(std::move(request.written_keys));
+  }
+  // Taken last, so that its owner waits for no other lock of the gateway.
   RowLockSet admission(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_);
-  if (request.is_wide) {
+  if (request.is_wide && (leases_ == nullptr || !leases_->has_leases())) {
     admission.acquire_locks({cluster_.wide_request_count++ % kWideRequestQueueCount});
   }
   std::optional<ReplyReservation> reservation(std::in_place, request.max_reply_bytes,
@@ -416,16 +509,30 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     // Cancelling a commit would only turn its outcome into an unknown one.
     auto result = task_.wait_for_callback<TransactionResult>(
         [&](auto callback) {
-          cluster_.client.execute_async(
-              request.program, request.parameters, options,
-              [is_commit, callback = std::move(callback)](const TransactionResult& reply) {
-                const Status status = is_commit ? Status() : check_reply_memory(reply);
-                status.is_ok() ? callback(reply) : callback(TransactionResult(status));
-              });
+          auto check_reply = [is_commit,
+                              callback = std::move(callback)](const TransactionResult& reply) {
+            const Status status = is_commit ? Status() : check_reply_memory(reply);
+            status.is_ok() ? callback(reply) : callback(TransactionResult(status));
+          };
+          if (slices_ && is_commit) {
+            slices_->get_transaction().commit(request.program, request.parameters, options,
+                                              std::move(check_reply));
+          } else if (leases_ != nullptr) {
+            leases_->execute_async(request.program, request.parameters, options, request.lease_mode,
+                                   read_clock(), {.is_bounded = request.is_bounded},
+                                   std::move(check_reply));
+          } else {
+            cluster_.client.execute_async(request.program, request.parameters, options,
+                                          std::move(check_reply));
+          }
         },
         SessionTask::Interruptible{!is_commit});
+    if (leases_ != nullptr) {
+      leases_->record_result(result, read_clock());
+    }
     if (is_commit && result.is_ok()) {
       commit_epoch_ = result.get_epoch();
+      release_leases();
       last_commit_id_ = result.get_id();
       task_.set_memory_checks(false);
     }
@@ -437,7 +544,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
       continue;
     }
     if (result.get_code() != ErrorCode::kSchemaChanged) {
-      has_used_id_ |= options.id.has_value();
+      has_used_id_ |= options.id && result.get_status().get_message() != kUnboundedRequestMessage;
       if (result.is_ok() || result.get_failed_operation()) {
         unconfirmed_tables_ = {};
       }
@@ -456,8 +563,12 @@ void SqlTransaction::check_result(const Evaluation& evaluation) const {
   // This step succeeded before, so only a concurrent transaction can have made it fail.
   if (index < selection.size() && !selection[index].is_new() &&
       (result.get_code() != ErrorCode::kLimitExceeded || exceeds_row_limit(result))) {
+    if (leases_ != nullptr) {
+      const Table& table = *selection[index].step->table->definition;
+      leases_->record_conflict(table, has_written(table), read_clock());
+    }
     const StatementConflict conflict(result.get_status().get_message());
-    if (selection[index].step->index >= statement_begin_) {
+    if (selection[index].step->index >= statement_begin_.step_count) {
       throw StatementConflict(conflict);
     }
     throw SqlError(conflict);

@@ -1,12 +1,21 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
 
+#include "client/interactive/transaction_leases.h"
+#include "gateway/executor/sliced_tables.h"
 #include "gateway/executor/step_list.h"
 #include "gateway/runtime/cluster_context.h"
 #include "tessdb/read_snapshot.h"
 
 namespace tessdb::gateway {
+
+enum class StatementSize : std::uint8_t {
+  kAny,      // Its steps may take up to the limits of a request.
+  kBounded,  // It fails with 54000 instead of sending a large request, and then runs as kLarge.
+  kLarge,    // It runs in slices, as far as its tables allow.
+};
 
 // An optimistic transaction that validates by value. The cluster evaluates each statement in a dry
 // run, after the earlier writes on which it depends and atomically with a check that all earlier
@@ -27,15 +36,18 @@ class SqlTransaction {
     std::vector<ValueView> parameters{};
     bool has_write = false;
     std::vector<const SqlTable*> tables{};
-    std::vector<Footprint> written_keys{};  // The commit waits for their row locks.
-    std::vector<Footprint>
-        written_tables{};  // Of range writes, which wait for all of their row locks.
-    bool is_wide = false;  // It validates so many steps that it waits for its turn.
+    std::vector<ConflictKey> written_keys{};  // The commit waits for their row locks.
+    std::vector<ConflictKey>
+        written_tables{};     // Of range writes, which wait for all of their row locks.
+    bool is_bounded = false;  // As in RequestExtension.
+    bool is_wide = false;     // It validates so many steps that it waits for its turn.
     std::size_t max_reply_bytes = 0;
+    LeaseMode lease_mode = LeaseMode::kNone;
     bool returns_new_values = false;  // The session keeps the reply while its client fetches.
   };
 
-  SqlTransaction(ClusterContext& cluster, SessionTask& task);
+  // Without `leases`, which belong to the session, it delays no writer in the cluster.
+  SqlTransaction(ClusterContext& cluster, SessionTask& task, TransactionLeases* leases = nullptr);
   SqlTransaction(const SqlTransaction&) = delete;
   // Aborts an ID that has not committed.
   ~SqlTransaction();
@@ -46,24 +58,69 @@ class SqlTransaction {
   bool execute_steps(std::vector<Step> steps, Mode mode, ResultVisitor visit);
   // Throws 08007 after execute_steps has returned false.
   [[noreturn]] void throw_results_discarded() const;
-  // Commits a SingleProgram. Precondition: is_empty().
-  TransactionResult execute_request(Request request);
+  // Runs a SingleProgram. A successful result has its values. Precondition: is_empty().
+  TransactionResult execute_request(Request request, Mode mode);
+  // Adds a step that the last dry run has executed as part of a SingleProgram.
+  void add_executed_step(Step step, const OperationResult& result);
+  // Returns true if a dry run that involves one of `tables` must take shared leases.
+  bool needs_leases(std::span<const SqlTablePointer> tables);
   // Does nothing if the transaction has committed or has nothing to write.
   void commit();
   // Commits, and continues as an empty transaction. Returns the epoch if it has written.
   std::optional<Epoch> commit_and_restart();
   // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
-  bool lock_rows(const SqlTable& table, std::vector<Footprint> keys);
-  // Delays this gateway's other commits that involve `tables`, until admit_writers.
-  void exclude_writers(std::span<const SqlTable* const> tables);
-  void admit_writers() { write_exclusion_.reset(); }
+  bool lock_rows(const SqlTable& table, std::vector<ConflictKey> keys);
+  // Extends the locks of these rows to the cluster, unless there are too many. A session takes them
+  // after those of its gateway, which avoids deadlocks between the two.
+  void lease_rows(const SqlTablePointer& table, std::vector<PrimaryKey> keys);
+  // Takes both locks of a row. Returns false, with neither, if another session has one of them.
+  bool try_lock_row(const SqlTablePointer& table, ConflictKey lock_key, PrimaryKey key);
 
   // `can_outlive_error` says that the transaction may continue after an error of the statement,
   // which is then a result like any other.
   void begin_statement(bool can_outlive_error) {
-    statement_begin_ = query_begin_ = steps_.size();
+    statement_begin_ = query_begin_ = get_position();
     can_outlive_error_ = can_outlive_error;
   }
+  // Returns a guard that makes the current statement continue after the statements that it runs.
+  [[nodiscard]] auto suspend_statement() {
+    return absl::Cleanup([this, saved = std::tuple(statement_begin_, query_begin_, hidden_begin_,
+                                                   hidden_end_, can_outlive_error_)] {
+      std::tie(statement_begin_, query_begin_, hidden_begin_, hidden_end_, can_outlive_error_) =
+          saved;
+    });
+  }
+  // With `is_hidden`, the statements that this one runs must not depend on its writes so far.
+  void hide_statement_writes(bool is_hidden) {
+    if (!is_hidden || hidden_begin_ == hidden_end_) {
+      hidden_begin_ = statement_begin_;
+      hidden_end_ = is_hidden ? get_position() : statement_begin_;
+    }
+  }
+  // Returns a guard until whose end the statements have at least `size`. A statement that may be
+  // rolled back is not bounded, because it cannot run in slices.
+  [[nodiscard]] auto set_statement_size(StatementSize size) {
+    const StatementSize next = can_outlive_error_ && size_ != StatementSize::kLarge
+                                   ? StatementSize::kAny
+                                   : std::max(size, size_);
+    return absl::Cleanup([this, previous = std::exchange(size_, next)] { size_ = previous; });
+  }
+  // Returns true if a statement that has exceeded a limit may succeed as StatementSize::kLarge.
+  [[nodiscard]] bool can_enlarge_statement() const {
+    return !can_outlive_error_ && size_ != StatementSize::kLarge;
+  }
+
+  // large_statements.cpp
+  // Throws 54000 if a bounded statement accesses this much.
+  void check_statement_size(std::size_t row_count, std::size_t byte_count = 0) const;
+  // Returns the limit of each intermediate result of the statement.
+  [[nodiscard]] std::size_t get_buffer_limit() const;
+  // Returns null if the steps of `plan` are for execute_steps. Otherwise they are for
+  // execute_batch.
+  SlicedTables* find_slices(const TableOperation& plan, std::size_t input_count);
+  void execute_batch(const SlicedTables::Batch& batch, SliceBatch::ResultVisitor visit);
+
+  [[nodiscard]] bool can_outlive_error() const { return can_outlive_error_; }
   // Names the tables of the running plan. They are unconfirmed until the cluster has answered a
   // request under the schema version of their definitions. `tables` must stay valid until then, or
   // until the next call.
@@ -73,20 +130,29 @@ class SqlTransaction {
   [[nodiscard]] bool has_unconfirmed_tables() const { return !unconfirmed_tables_.empty(); }
   // Sends a request if a table is unconfirmed. Throws 40001 if one has changed.
   void confirm_tables();
+  // Likewise, and for the results of a transaction with slices. It precedes what the client sees.
+  void confirm_results() {
+    confirm_tables();
+    if (slices_) {
+      validate_sliced_results();
+    }
+  }
 
   // The commit then waits for durability even if the statement finds no row to write.
   void record_write_statement() { has_write_statement_ = true; }
   // Ends a WITH query. The statement's other queries must not depend on its writes.
-  void finish_query() { query_begin_ = steps_.size(); }
+  void finish_query() { query_begin_ = get_position(); }
   // Forgets the steps of the current statement, whose results the client must not have received.
   void discard_statement();
+  // Forgets the reads from `step_count` on, on whose results nothing depends.
+  void discard_reads(std::size_t step_count) { steps_.remove_steps(step_count); }
   // Forgets the steps that an error has left without a result.
   void discard_unexecuted_steps();
   // Undoes the writes of the steps from `step_count` on. What they have revealed is still
   // validated.
   void roll_back_steps(std::size_t step_count);
 
-  [[nodiscard]] bool is_empty() const { return steps_.size() == 0; }
+  [[nodiscard]] bool is_empty() const { return steps_.size() == 0 && !slices_; }
   [[nodiscard]] bool has_id() const { return id_.has_value(); }
   // Returns true if a commit under that ID may have an outcome.
   [[nodiscard]] bool has_used_id() const { return has_used_id_; }
@@ -97,6 +163,13 @@ class SqlTransaction {
   [[nodiscard]] const StepList& get_steps() const { return steps_; }
 
  private:
+  struct Position {
+    friend bool operator==(const Position&, const Position&) = default;
+
+    std::size_t step_count = 0;
+    std::size_t batch_count = 0;  // Of `slices_`.
+  };
+
   struct Evaluation {
     // Returns null unless a step has failed.
     [[nodiscard]] const Step* find_failed_step() const {
@@ -108,12 +181,29 @@ class SqlTransaction {
     TransactionResult result;
   };
 
+  [[nodiscard]] Position get_position() const {
+    return {steps_.size(), slices_ ? slices_->get_batch_count() : 0};
+  }
+  [[nodiscard]] bool has_written(const Table& table) const {
+    return !steps_.get_dependencies().get_providers(get_table_conflict_key(table)).empty();
+  }
+
+  // large_statements.cpp
+  void validate_sliced_results();
+  void commit_with_slices();
+  void discard_statement_slices();
+
   // sql_transaction.cpp
+  [[noreturn]] static void throw_repeated_access();
   // Makes a dry run of the steps from `first_index` on, which are new.
   Evaluation evaluate_new_steps(std::size_t first_index);
   // Repeats a large unordered read in the order of the primary key, which all replicas share.
   Evaluation order_large_read(Evaluation unordered);
   void record_results(const Evaluation& evaluation, Mode mode, ResultVisitor visit);
+  void share_table_lock(const SqlTable& table);
+  // Also begins the attempt of `leases_`.
+  LeaseMode choose_lease_mode(const Selection& selection);
+  void release_leases();
   std::uint32_t choose_home(const Selection& selection, Mode mode);
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
   Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
@@ -142,24 +232,30 @@ class SqlTransaction {
   bool request_released_values(std::vector<Step>& steps) const;
   // Adds lookups for the claims that the executed steps from `first_index` on have released.
   void validate_released_claims(std::size_t first_index);
-  // If `failure` is a duplicate of a step before `first_index`, throws it or a conflict, depending
-  // on whether the later steps have caused it.
-  void check_restored_value(const Evaluation& failure, std::size_t first_index);
 
   ClusterContext& cluster_;
   SessionTask& task_;
+  TransactionLeases* leases_;
   Timestamp start_time_;
   StepList steps_;
-  ReadSnapshot snapshot_;            // A state in which all results hold.
-  std::size_t statement_begin_ = 0;  // Indexes of steps.
-  std::size_t query_begin_ = 0;
+  ReadSnapshot snapshot_;  // A state in which all results hold.
+  std::optional<SlicedTables> slices_;
+  Position statement_begin_;
+  Position query_begin_;
+  Position hidden_begin_;
+  Position hidden_end_;
+  StatementSize size_ = StatementSize::kAny;
+  bool has_discarded_slices_ = false;
+  // Since the last request of `slices_`, and since the last request of any kind.
+  bool are_steps_validated_ = true;
+  bool are_slices_validated_ = true;
   std::span<const SqlTablePointer> unconfirmed_tables_;
   RowLockSet row_locks_;
-  std::map<Footprint, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
-  std::optional<WriteExclusion> write_exclusion_;
-  std::optional<TransactionId> id_;  // From get_or_create_id.
+  std::map<ConflictKey, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
+  std::optional<TransactionId> id_;                // From get_or_create_id.
   std::optional<TransactionId> last_commit_id_;
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
+  std::size_t tried_lease_count_ = 0;
   bool has_write_statement_ = false;
   bool has_used_id_ = false;
   std::optional<Epoch> commit_epoch_;

@@ -31,11 +31,7 @@ class SqlTransactionTest : public ClientCoreFixture {
     TemplateBuilder builder(0, operation.kind, operation.table);
     builder.add_argument(make_parameter(0, {}));
     builder.get_operation() = operation;
-    Step step(cluster_.schema.get_tables().at(operation.table), builder.build_template(), {key});
-    if (operation.kind != OperationKind::kRead) {
-      step.provided = {1};
-    }
-    return step;
+    return {cluster_.schema.get_tables().at(operation.table), builder.build_template(), {key}};
   }
 
   static void commit_steps(SqlTransaction& transaction, std::vector<Step> steps) {

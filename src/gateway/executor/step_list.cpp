@@ -1,7 +1,5 @@
 #include "gateway/executor/step_list.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "gateway/process_memory.h"
 #include "tessdb/limits.h"
 
@@ -16,17 +14,15 @@ void move_lookups_to_front(Selection& selection) {
 
 }  // namespace
 
-void StepList::add_step(Step step) {
-  for (const Footprint footprint : step.provided) {
-    providers_[footprint].push_back(steps_.size());
-  }
+Step& StepList::add_step(Step step) {
+  dependencies_.add_step(steps_.size(), step);
   if (step.adds_unique_entries) {
     tables_with_added_entries_.emplace(step.table->get_name());
   }
   byte_count_ += step.get_byte_count();
   validation_count_ += step.is_validation ? 1 : 0;
   step.index = steps_.size();
-  steps_.push_back(std::move(step));
+  return steps_.emplace_back(std::move(step));
 }
 
 std::vector<Step> StepList::remove_steps(std::size_t index) {
@@ -34,13 +30,7 @@ std::vector<Step> StepList::remove_steps(std::size_t index) {
   std::vector<Step> removed(std::make_move_iterator(begin), std::make_move_iterator(steps_.end()));
   steps_.erase(begin, steps_.end());
   for (const Step& step : removed) {
-    for (const Footprint footprint : step.provided) {
-      const auto entry = providers_.find(footprint);
-      entry->second.pop_back();
-      if (entry->second.empty()) {
-        providers_.erase(entry);
-      }
-    }
+    dependencies_.remove_step(step);
     byte_count_ -= step.get_byte_count();
     validation_count_ -= step.is_validation ? 1 : 0;
   }
@@ -60,14 +50,6 @@ void StepList::check_size() const {
   }
 }
 
-bool StepList::has_dependency(const Step& step, std::size_t begin, std::size_t end) const {
-  return begin < end && std::ranges::any_of(step.needed, [&](Footprint footprint) {
-           const std::span<const std::uint32_t> providers = get_providers(footprint);
-           const auto first = std::ranges::lower_bound(providers, begin);
-           return first != providers.end() && *first < end;
-         });
-}
-
 void StepList::record_result(Step& step, const OperationResult& result) {
   step.fingerprint = result.get_fingerprint().data;
   step.row_count = result.get_row_count();
@@ -79,30 +61,21 @@ void StepList::record_result(Step& step, const OperationResult& result) {
   }
   for (const std::vector<Value>& row : step.updated_rows) {
     for (const UniqueKey& key : step.table->definition->unique_keys) {
-      if (const auto footprint = find_unique_value_footprint(*step.table, key, row)) {
-        add_provider(step, *footprint);
+      if (const auto conflict_key = find_unique_value_key(*step.table, key, row)) {
+        dependencies_.add_provided_key(step.index, step, *conflict_key);
       }
     }
   }
 }
 
-void StepList::add_provider(Step& step, Footprint footprint) {
-  auto& providers = providers_[footprint];
-  const auto position = std::lower_bound(providers.begin(), providers.end(), step.index);
-  if (position == providers.end() || *position != step.index) {
-    providers.insert(position, step.index);
-    step.provided.push_back(footprint);
-  }
-}
-
-std::vector<PrimaryKey> StepList::list_written_keys(Footprint footprint) const {
+std::vector<PrimaryKey> StepList::list_written_keys(ConflictKey conflict_key) const {
   std::vector<PrimaryKey> keys;
-  for (const std::uint32_t index : get_providers(footprint)) {
+  for (const std::uint32_t index : dependencies_.get_providers(conflict_key)) {
     const Step& step = steps_[index];
     for (std::size_t row_index = 0; row_index < step.written_keys.size(); ++row_index) {
       const auto has_value = [&](const UniqueKey& key) {
-        return find_unique_value_footprint(*step.table, key, step.updated_rows[row_index]) ==
-               footprint;
+        return find_unique_value_key(*step.table, key, step.updated_rows[row_index]) ==
+               conflict_key;
       };
       // Only an update writes several rows.
       if (step.written_keys.size() == 1 ||
@@ -114,13 +87,8 @@ std::vector<PrimaryKey> StepList::list_written_keys(Footprint footprint) const {
   return keys;
 }
 
-bool StepList::is_provided_before(Footprint footprint, std::size_t end) const {
-  const std::span<const std::uint32_t> providers = get_providers(footprint);
-  return !providers.empty() && providers.front() < end;
-}
-
 Selection StepList::select_observations() {
-  Candidates candidates;
+  DependencyIndex::StepSet candidates;
   for (std::uint32_t index = 0; index < steps_.size(); ++index) {
     candidates.emplace_hint(candidates.begin(), index, false);
   }
@@ -128,7 +96,7 @@ Selection StepList::select_observations() {
 }
 
 Selection StepList::select_steps_from(std::size_t index) {
-  Candidates candidates;
+  DependencyIndex::StepSet candidates;
   for (; index < steps_.size(); ++index) {
     candidates.emplace_hint(candidates.begin(), index, true);
   }
@@ -144,39 +112,19 @@ Selection StepList::select_all_steps() {
   return selection;
 }
 
-Selection StepList::select_with_dependencies(Candidates candidates) {
+Selection StepList::select_with_dependencies(DependencyIndex::StepSet candidates) {
   for (std::uint32_t end = steps_.size(); end > 0 && steps_[end - 1].fingerprint.empty(); --end) {
     candidates[end - 1] = true;
   }
+  dependencies_.add_dependencies(
+      candidates, [&](std::uint32_t index) -> const StepKeys& { return steps_[index]; });
   Selection selection;
-  boost::unordered_flat_set<Footprint> needed;
-  // The loop adds only lower indexes, which it visits later.
   for (const auto& [index, is_required] : candidates) {
-    Step& step = steps_[index];
-    selection.push_back({&step, !is_required && step.probe != nullptr});
-    for (const Footprint footprint : step.needed) {
-      if (!needed.insert(footprint).second) {
-        continue;
-      }
-      for (const std::uint32_t provider : get_providers(footprint)) {
-        if (provider < index) {
-          candidates[provider] = true;
-          candidates[std::min(provider + steps_[provider].last_unique_update_offset, index)] = true;
-        }
-      }
-    }
+    selection.push_back({&steps_[index], !is_required && steps_[index].probe != nullptr});
   }
   std::reverse(selection.begin(), selection.end());
   move_lookups_to_front(selection);
   return selection;
-}
-
-std::span<const std::uint32_t> StepList::get_providers(Footprint footprint) const {
-  const auto entry = providers_.find(footprint);
-  if (entry == providers_.end()) {
-    return {};
-  }
-  return {entry->second.data(), entry->second.size()};
 }
 
 }  // namespace tessdb::gateway

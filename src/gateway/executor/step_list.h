@@ -1,9 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <set>
 
+#include "client/interactive/dependency_index.h"
 #include "gateway/executor/step.h"
 #include "tessdb/result_set.h"
 
@@ -22,10 +21,10 @@ struct SelectedStep {
 // The steps of one request, in execution order. Valid until its StepList changes.
 using Selection = std::vector<SelectedStep>;
 
-// The steps of a transaction, indexed by the footprints that they provide.
+// The steps of a SQL transaction, with their results.
 class StepList {
  public:
-  void add_step(Step step);
+  Step& add_step(Step step);
   void reserve_steps(std::size_t count) { steps_.reserve(count); }
   // Removes and returns the steps from `index` on.
   std::vector<Step> remove_steps(std::size_t index);
@@ -38,15 +37,12 @@ class StepList {
   [[nodiscard]] std::size_t get_validation_count() const { return validation_count_; }
   // Throws 54000 if the steps exceed the limits of a transaction.
   void check_size() const;
-  // Returns true if `step` depends on one of the steps from `begin` to before `end`.
-  [[nodiscard]] bool has_dependency(const Step& step, std::size_t begin, std::size_t end) const;
-  [[nodiscard]] bool has_write() const { return !providers_.empty(); }
+  [[nodiscard]] const DependencyIndex& get_dependencies() const { return dependencies_; }
   [[nodiscard]] bool has_added_unique_entries(const SqlTable& table) const {
     return tables_with_added_entries_.contains(table.get_name());
   }
-  // Returns the rows that got unique key entries from the steps that provide `footprint`.
-  [[nodiscard]] std::vector<PrimaryKey> list_written_keys(Footprint footprint) const;
-  [[nodiscard]] bool is_provided_before(Footprint footprint, std::size_t end) const;
+  // Returns the rows that got unique key entries from the steps that provide `conflict_key`.
+  [[nodiscard]] std::vector<PrimaryKey> list_written_keys(ConflictKey conflict_key) const;
 
   // Stores what a dry run of `step` returned. It then provides the unique key values that it wrote.
   void record_result(Step& step, const OperationResult& result);
@@ -60,18 +56,14 @@ class StepList {
   Selection select_all_steps();
 
  private:
-  // Maps the index of a step, highest first, to whether it is needed for more than its result.
-  using Candidates = std::map<std::uint32_t, bool, std::greater<>>;
-
-  void add_provider(Step& step, Footprint footprint);
-  Selection select_with_dependencies(Candidates candidates);
-  [[nodiscard]] std::span<const std::uint32_t> get_providers(Footprint footprint) const;
+  // A step whose writes are not required is selected only for its result.
+  Selection select_with_dependencies(DependencyIndex::StepSet candidates);
 
   std::vector<Step> steps_;
 
   std::size_t byte_count_ = 0;
   std::size_t validation_count_ = 0;
-  boost::unordered_flat_map<Footprint, boost::container::small_vector<std::uint32_t, 2>> providers_;
+  DependencyIndex dependencies_;
   std::set<std::string, std::less<>> tables_with_added_entries_;
 };
 

@@ -26,7 +26,7 @@ void SqlTransaction::roll_back_steps(std::size_t step_count) {
   // Insertions that meet no row succeed again.
   if (add_covering_reads(removed_steps) ||
       std::ranges::any_of(removed_steps, &Step::is_observation)) {
-    check_result(repeat_removed_steps(std::move(removed_steps), statement_begin_));
+    check_result(repeat_removed_steps(std::move(removed_steps), statement_begin_.step_count));
   }
 }
 
@@ -35,7 +35,7 @@ void SqlTransaction::throw_validated_error(const Evaluation& failure, std::size_
   const bool is_duplicate = failure.result.get_code() == ErrorCode::kDuplicateKey;
   std::vector<Step> removed_steps = steps_.remove_steps(first_index);
   // The rows of a statement have no order, so the others matter only if they supply the duplicate.
-  const Footprints needed = removed_steps[failed_index - first_index].needed;
+  const ConflictKeys needed = removed_steps[failed_index - first_index].needed;
   std::erase_if(removed_steps, [&](const Step& step) {
     return step.index != failed_index &&
            (!is_duplicate ||

@@ -21,16 +21,13 @@ void TableExecutor::add_keyed_steps(std::size_t input_index) {
       return;
     }
   }
-  finds_stored_keys_ = plan_.target.table->has_unknown_padding() &&
-                       plan_.access.kind == KeyKind::kPrimary &&
-                       std::ranges::any_of(plan_.access.key_columns, &KeyColumn::padded_lengths);
   std::vector<std::vector<Value>> values;
   for (const KeyColumn& column : plan_.access.key_columns) {
     if (values.emplace_back(list_key_values(column)).empty()) {
       return;
     }
   }
-  if (steps_.empty() && !values.empty()) {
+  if (steps_.empty() && !values.empty() && slices_ == nullptr) {
     steps_.reserve(std::min(values.back().size(), kMaxOperationCount));
   }
   add_key_combinations(values);
@@ -42,12 +39,10 @@ void TableExecutor::add_insertion(std::size_t input_index, const ExpressionList&
     set_entry(plan_.variable_offset + index,
               context_.evaluator.evaluate_expression(*values[index], row_));
   }
+  evaluate_checks(plan_.proposed_row_checks, row_);
   PrimaryKey key;
   for (const std::uint16_t column_index : table_.key_columns) {
     key.emplace_back(row_[plan_.variable_offset + column_index]);
-  }
-  if (plan_.target.table->char_padding && plan_.target.table->has_partly_padded_keys()) {
-    key = find_stored_key(std::move(key));
   }
   if (plan_.conflict) {
     return add_conflict_handling_step(key);
@@ -56,12 +51,32 @@ void TableExecutor::add_insertion(std::size_t input_index, const ExpressionList&
   add_step(plan_.operation);
 }
 
+void TableExecutor::flush_batch() {
+  if (const std::optional<SlicedTables::Batch> batch = std::exchange(batch_, std::nullopt)) {
+    if (requires_order_) {
+      batch->operations->require_order();
+    }
+    context_.transaction.execute_batch(*batch,
+                                       [&](std::size_t index, const OperationResult& result) {
+                                         if (index < pending_keys_.size() && result.has_row()) {
+                                           affected_keys_.insert(pending_keys_[index]);
+                                         }
+                                         consume_result(step_inputs_[index], result);
+                                         return true;
+                                       });
+  }
+}
+
 void TableExecutor::flush_steps(Mode mode) {
+  flush_batch();
   SqlTransaction& transaction = context_.transaction;
   if (locks_rows_ && plan_.access.is_in_one_partition()) {
-    std::vector<Footprint> keys(steps_.size());
+    std::vector<ConflictKey> keys(steps_.size());
     std::ranges::transform(steps_, keys.begin(), &Step::lock_key);
-    transaction.lock_rows(*plan_.target.table, std::move(keys));
+    const bool has_new_lock = transaction.lock_rows(*plan_.target.table, std::move(keys));
+    if (has_new_lock && plan_.access.kind == KeyKind::kPrimary) {
+      lease_selected_rows();
+    }
   }
   std::size_t index = 0;
   const bool has_results = transaction.execute_steps(
@@ -83,11 +98,25 @@ void TableExecutor::flush_steps(Mode mode) {
   }
   step_inputs_.clear();
   pending_keys_.clear();
-  pending_footprints_.clear();
-  check_padded_duplicates();
+  pending_conflict_keys_.clear();
   if (transaction.lock_rows(*plan_.target.table, std::exchange(read_rows_, {}))) {
+    transaction.lease_rows(plan_.target.table, std::move(read_keys_));
     throw StatementConflict("a row may have changed before it was locked");
   }
+  read_keys_.clear();
+}
+
+void TableExecutor::lease_selected_rows() {
+  if (steps_.size() == 1 && context_.transaction.is_empty()) {
+    steps_[0].lease_mode = LeaseMode::kExclusive;
+    return;
+  }
+  std::vector<PrimaryKey> keys;
+  keys.reserve(steps_.size());
+  for (const Step& step : steps_) {
+    keys.emplace_back(step.values.begin(), step.values.begin() + std::ssize(table_.key_columns));
+  }
+  context_.transaction.lease_rows(plan_.target.table, std::move(keys));
 }
 
 void TableExecutor::scan_snapshot() {
@@ -146,9 +175,22 @@ std::string TableExecutor::set_primary_key(const PrimaryKey& key) {
 
 void TableExecutor::add_step(const TemplatePointer& operation) {
   context_.task.yield_periodically();
-  byte_count_ +=
-      steps_.emplace_back(plan_, operation, context_.evaluator, row_, is_tracked_).get_byte_count();
+  const bool finds_unique_conflicts = plan_.conflict && !plan_.finders.empty();
+  Step step(plan_, operation, context_.evaluator, row_,
+            slices_ != nullptr ? finds_unique_conflicts : is_tracked_);
+  if (finds_unique_conflicts) {
+    pending_conflict_keys_.insert(step.provided.begin(), step.provided.end());
+  }
+  byte_count_ += step.get_byte_count();
   step_inputs_.push_back(input_index_);
+  if (slices_ != nullptr) {
+    return slices_->add_step(batch_ ? *batch_ : batch_.emplace(slices_->create_batch()), step);
+  }
+  steps_.push_back(std::move(step));
+  if (avoids_leases_) {
+    steps_.back().lease_mode = LeaseMode::kNone;
+  }
+  context_.transaction.check_statement_size(steps_.size(), byte_count_);
   check_transaction_size(steps_.size(), byte_count_);
 }
 
@@ -164,13 +206,12 @@ bool TableExecutor::consume_result(std::size_t input_index, const OperationResul
           result_values_[row_index * result.get_value_count() + index];
     }
     evaluate_checks(plan_.time_zone_checks, result_row_);
-    if (!plan_.padded_unique_keys.empty()) {
-      const auto columns =
-          RowView(result_row_).subspan(plan_.target.offset, table_.schema.columns.size());
-      unchecked_rows_.emplace_back(columns.begin(), columns.end());
-    }
     if (locks_rows_ && plan_.access.kind != KeyKind::kPrimary) {
-      read_rows_.push_back(get_row_footprint(plan_, result_row_));
+      read_rows_.push_back(get_target_row_key(plan_, result_row_));
+      PrimaryKey& key = read_keys_.emplace_back();
+      for (const std::uint16_t column_index : table_.key_columns) {
+        key.emplace_back(result_row_[plan_.target.offset + column_index]);
+      }
     }
     if (!consume_(input_index, result_row_)) {
       return false;
@@ -214,21 +255,12 @@ std::vector<Value> TableExecutor::list_key_values(const KeyColumn& column) {
     append_grouping_key(key, value);
     return !seen_keys.emplace(key.get_view()).second;
   });
-  for (std::size_t index = values.size();
-       column.padded_lengths != nullptr && !finds_stored_keys_ && index-- > 0;) {
-    std::ranges::move(list_padded_forms(values[index], column.padded_lengths),
-                      std::back_inserter(values));
-    check_form_count(values.size());
-  }
   return values;
 }
 
 // `values` has a list for each of the last key columns.
 void TableExecutor::add_key_combinations(std::span<const std::vector<Value>> values) {
   const AccessPath& access = plan_.access;
-  if (values.empty() && finds_stored_keys_) {
-    return add_step_for_stored_key();
-  }
   if (values.empty()) {
     return access.kind == KeyKind::kUnique ? add_unique_key_steps() : add_step(plan_.operation);
   }
@@ -265,7 +297,7 @@ std::vector<PrimaryKey> TableExecutor::list_candidates(const UniqueKeyFinder& fi
   lookup.precedes_writes = true;
   lookup.needed.clear();
   std::vector<PrimaryKey> keys = context_.transaction.get_steps().list_written_keys(
-      get_unique_value_footprint(plan_, finder.unique_key_index, row_));
+      get_variable_unique_key(plan_, finder.unique_key_index, row_));
   if (std::optional<PrimaryKey> key = read_row({std::move(lookup)})) {
     keys.push_back(std::move(*key));
   }
@@ -278,11 +310,23 @@ std::vector<PrimaryKey> TableExecutor::list_candidates(const UniqueKeyFinder& fi
 
 std::optional<std::vector<Value>> TableExecutor::read_row(std::vector<Step> steps) {
   std::optional<std::vector<Value>> values;
-  context_.transaction.execute_steps(std::move(steps), Mode::kDryRun,
-                                     [&](const OperationResult& result) {
-                                       for (const ResultRow& row : result.get_rows()) {
-                                         values.emplace(row.begin(), row.end());
-                                       }
+  const auto read_values = [&](const OperationResult& result) {
+    for (const ResultRow& row : result.get_rows()) {
+      values.emplace(row.begin(), row.end());
+    }
+  };
+  if (slices_ == nullptr) {
+    context_.transaction.execute_steps(std::move(steps), Mode::kDryRun, read_values);
+    return values;
+  }
+  SlicedTables::Batch batch = slices_->create_batch();
+  for (const Step& step : steps) {
+    slices_->add_step(batch, step);
+  }
+  context_.transaction.execute_batch(batch,
+                                     [&](std::size_t /*index*/, const OperationResult& result) {
+                                       read_values(result);
+                                       return true;
                                      });
   return values;
 }

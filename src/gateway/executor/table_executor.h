@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "gateway/executor/row_buffer.h"
@@ -8,7 +9,14 @@
 
 namespace tessdb::gateway {
 
+class RoutineCaller;
+
 struct ExecutionContext {
+  // Returns the context of a statement that this one runs.
+  [[nodiscard]] ExecutionContext replace_evaluator(ExpressionEvaluator& other) const {
+    return {cluster, task, transaction, other, false, false, may_lock_rows, routines};
+  }
+
   ClusterContext& cluster;
   SessionTask& task;
   SqlTransaction& transaction;
@@ -17,6 +25,9 @@ struct ExecutionContext {
   bool ends_transaction = false;
   bool is_whole_transaction = false;  // It is also the first.
   bool may_lock_rows = false;         // A user who cannot write must not delay those who can.
+  RoutineCaller* routines = nullptr;
+  // The statement is the first of several, and an error of it ends the transaction.
+  bool begins_block = false;
 };
 
 // Receives an input row together with one result row. Returns false if it needs no more rows.
@@ -28,10 +39,19 @@ class TableExecutor {
  public:
   TableExecutor(const TableOperation& plan, const ExecutionContext& context,
                 const RowBuffer& inputs, RowConsumer consume)
-      : plan_(plan), context_(context), inputs_(inputs), consume_(consume) {}
+      : plan_(plan),
+        context_(context),
+        inputs_(inputs),
+        consume_(consume),
+        slices_(context.transaction.find_slices(plan, inputs.size())) {}
 
   // Makes a read take the gateway's locks, and throw StatementConflict if it must be repeated.
-  void enable_row_locks() { locks_rows_ = true; }
+  void enable_row_locks() { locks_rows_ = slices_ == nullptr; }
+  // A read then neither takes shared leases nor waits for exclusive ones.
+  void avoid_leases() { avoids_leases_ = true; }
+  // The rows of a range must arrive in its order.
+  void require_order() { requires_order_ = true; }
+  [[nodiscard]] bool uses_slices() const { return slices_ != nullptr; }
   // For a read that is the whole transaction.
   void disable_tracking() { is_tracked_ = false; }
   // For SELECT, UPDATE and DELETE.
@@ -39,12 +59,18 @@ class TableExecutor {
   // `values` are all columns of the row.
   void add_insertion(std::size_t input_index, const ExpressionList& values);
   [[nodiscard]] bool has_added_step() const { return byte_count_ > 0; }
+  [[nodiscard]] std::size_t get_pending_bytes() const {
+    return batch_ ? batch_->operations->get_byte_count() : 0;
+  }
   // Executes the added steps, and passes their rows on.
   void flush_steps(SqlTransaction::Mode mode);
   // Instead of steps, reads the whole table outside the transaction.
   void scan_snapshot();
 
  private:
+  void flush_batch();
+  // For steps by primary key.
+  void lease_selected_rows();
   void load_input(std::size_t input_index);
   void set_entry(std::size_t row_index, Value value);
   // Returns the encoding of `key`.
@@ -60,24 +86,6 @@ class TableExecutor {
   std::vector<PrimaryKey> list_candidates(const UniqueKeyFinder& finder);
   std::optional<std::vector<Value>> read_row(std::vector<Step> steps);
 
-  // padded_keys.cpp
-  // Returns the forms of `value` with trailing spaces whose lengths are among `lengths`.
-  static std::vector<Value> list_padded_forms(const Value& value,
-                                              const CharPadding::LengthSet* lengths);
-  // Returns the other forms in which `columns` may store the trimmed `values`.
-  [[nodiscard]] ValueRows list_padded_keys(const std::vector<std::uint16_t>& columns,
-                                           std::vector<Value> values) const;
-  // Returns the form in which a row has `key` with trailing spaces, or else `key`.
-  PrimaryKey find_stored_key(PrimaryKey key);
-  // Throws 54000 for too many forms of keys, or 57P03 if their lengths are only assumed.
-  void check_form_count(std::size_t form_count) const;
-  // Adds the step for the stored form of the primary key in the target's columns.
-  void add_step_for_stored_key();
-  // Returns the rows that store a unique key value of `row` with trailing spaces.
-  std::vector<PrimaryKey> find_padded_duplicates(std::size_t unique_key_index, RowView row);
-  // Throws 23505 if one of `unchecked_rows_` has such a duplicate.
-  void check_padded_duplicates();
-
   // conflict_handling.cpp
   void add_conflict_handling_step(const PrimaryKey& proposed_key);
   std::optional<PrimaryKey> find_unique_conflict();
@@ -89,7 +97,10 @@ class TableExecutor {
   const ExecutionContext& context_;
   const RowBuffer& inputs_;
   RowConsumer consume_;
+  SlicedTables* slices_;
+  bool requires_order_ = false;
   bool locks_rows_ = false;
+  bool avoids_leases_ = false;
   bool is_tracked_ = true;
 
   std::size_t input_index_ = 0;
@@ -98,19 +109,18 @@ class TableExecutor {
   std::vector<ValueView> result_row_;
   std::vector<ValueView> result_values_;
 
-  std::vector<Step> steps_;  // Not executed yet.
-  std::vector<std::size_t> step_inputs_;
+  std::vector<Step> steps_;                   // Not executed yet.
+  std::optional<SlicedTables::Batch> batch_;  // In place of `steps_`, for `slices_`.
+  std::deque<std::size_t> step_inputs_;
   std::size_t byte_count_ = 0;
   std::set<std::string> selected_keys_;
-  std::vector<Footprint> read_rows_;  // To lock.
-  ValueRows unchecked_rows_;          // For TableOperation::padded_unique_keys.
+  std::vector<ConflictKey> read_rows_;  // To lock.
+  std::vector<PrimaryKey> read_keys_;   // Parallel to `read_rows_`.
 
   // For ON CONFLICT.
   std::vector<std::string> pending_keys_;  // Parallel to `steps_`.
-  std::set<Footprint> pending_footprints_;
+  std::set<ConflictKey> pending_conflict_keys_;
   std::set<std::string> affected_keys_;
-  // Each primary key is looked up before its step, instead of getting a step for each padded form.
-  bool finds_stored_keys_ = false;
 };
 
 }  // namespace tessdb::gateway

@@ -19,9 +19,9 @@ std::vector<Step> list_claim_lookups(const StepList& steps, std::size_t first_in
     for (const std::vector<Value>& row : step.released_rows) {
       for (std::size_t index = 0; index < keys.size(); ++index) {
         // A key that becomes ready changes its table, which fails the transaction.
-        const auto footprint = find_unique_value_footprint(*step.table, keys[index], row);
-        if (keys[index].is_ready && footprint &&
-            steps.is_provided_before(*footprint, first_index)) {
+        const auto value_key = find_unique_value_key(*step.table, keys[index], row);
+        if (keys[index].is_ready && value_key &&
+            steps.get_dependencies().has_dependency({.needed = {*value_key}}, 0, first_index)) {
           lookups.push_back(factory.make_unique_lookup(step.table, index, row));
         }
       }
@@ -59,32 +59,6 @@ void SqlTransaction::validate_released_claims(std::size_t first_index) {
     return selected.step->index >= first_index && !selected.step->precedes_writes;
   });
   check_result(submit_steps(std::move(selection), Mode::kDryRun));
-}
-
-// A row that gets its stored value back has no net change. So the cluster reports the duplicate for
-// the earlier step that has given the value to another row.
-void SqlTransaction::check_restored_value(const Evaluation& failure, std::size_t first_index) {
-  const Step* claim = failure.find_failed_step();
-  if (claim == nullptr || claim->index >= first_index ||
-      std::ranges::none_of(steps_.get_steps_from(first_index), &Step::adds_unique_entries)) {
-    return;
-  }
-  const std::uint32_t claim_index = claim->index;
-  const std::set<Footprint> claimed_values(claim->provided.begin(), claim->provided.end());
-  std::vector<Step> removed_steps = steps_.remove_steps(first_index);
-  add_covering_reads(removed_steps);
-  const bool has_claimed_value =
-      std::ranges::any_of(steps_.get_steps_from(first_index),
-                          [&](const Step& read) { return claimed_values.contains(read.lock_key); });
-  check_result(submit_steps(steps_.select_all_steps(), Mode::kDryRun));
-  const Evaluation repetition = repeat_removed_steps(std::move(removed_steps), first_index);
-  if (const Step* step = repetition.find_failed_step();
-      has_claimed_value && step != nullptr && step->index == claim_index &&
-      repetition.result.get_code() == ErrorCode::kDuplicateKey) {
-    throw_if_error(repetition.result.get_status());
-  }
-  check_result(repetition);
-  throw StatementConflict("the row that made the statement fail has changed");
 }
 
 }  // namespace tessdb::gateway

@@ -60,10 +60,9 @@ std::vector<Step> make_keyed_reads(const Step& range, const std::vector<ResultRo
   std::vector<Step> reads;
   for (const ResultRow& row : rows) {
     const RowView key = get_returned_key(range, row);
-    Step& step = reads.emplace_back(range.table, source, range.values);
-    step.values.insert(step.values.end(), key.begin(), key.end());
-    step.needed = list_row_dependencies(*range.table, PrimaryKey(key.begin(), key.end()));
-    set_expected_rows(step, {&row, 1});
+    std::vector<Value> values = range.values;
+    values.insert(values.end(), key.begin(), key.end());
+    set_expected_rows(reads.emplace_back(range.table, source, std::move(values)), {&row, 1});
   }
   return reads;
 }

@@ -4,8 +4,10 @@
 #include "engine/program/key_encoding.h"
 #include "engine/program/operators.h"
 #include "gateway/expression/functions.h"
+#include "gateway/expression/row_function.h"
 #include "gateway/memory_growth.h"
 #include "gateway/sql_error.h"
+#include "gateway/stack_space.h"
 #include "gateway/types/array_value.h"
 #include "security/crypto.h"
 #include "tessdb/limits.h"
@@ -35,11 +37,18 @@ std::int64_t SessionContext::allocate_sequence_values(const std::string& /*table
   throw_unsupported("a sequence in a table definition");
 }
 
+ExpressionEvaluator ExpressionEvaluator::make_nested(RowView arguments) const {
+  ExpressionEvaluator nested(session_, parameters_);
+  nested.arguments_ = arguments;
+  return nested;
+}
+
 Value ExpressionEvaluator::evaluate_expression(const SqlExpression& expression, RowView row) {
   check_memory_growth();
   row_ = row;
   step_count_ = 0;
   arena_.clear();
+  volatile_values_.clear();
   return evaluate_node(expression);
 }
 
@@ -66,6 +75,7 @@ ValueView ExpressionEvaluator::evaluate_node(const SqlExpression& node) {
 }
 
 ValueView ExpressionEvaluator::evaluate_operator(const SqlExpression& node) {
+  check_stack_space();
   const ExpressionList& operands = node.operands;
   if (operands.empty()) {
     return node.opcode == Opcode::kCurrentTime
@@ -112,21 +122,62 @@ ValueView ExpressionEvaluator::evaluate_logical(const SqlExpression& node) {
 }
 
 ValueView ExpressionEvaluator::evaluate_function(const SqlExpression& node) {
+  check_stack_space();
   if (node.function == SqlFunction::kIsElement) {
     return find_element(node);
   }
   if (node.function == SqlFunction::kNextValue) {
     return take_sequence_value(node);
   }
+  if (node.function == SqlFunction::kArgument) {
+    return arguments_[node.index];
+  }
+  if (!node.is_volatile || !node.has_volatile_root()) {
+    return apply_function(node);
+  }
+  const auto [entry, is_new] = volatile_values_.try_emplace(node.get_identity());
+  return is_new ? entry->second = apply_function(node) : entry->second;
+}
+
+ValueView ExpressionEvaluator::apply_function(const SqlExpression& node) {
   std::vector<ValueView> arguments;
   for (const ExpressionPointer& operand : node.operands) {
     consume_steps(arguments.emplace_back(evaluate_node(*operand)).get_string_size());
   }
-  if (node.function != SqlFunction::kMakeArray &&
-      std::ranges::any_of(arguments, &ValueView::is_null)) {
+  if (node.function == SqlFunction::kCall) {
+    return evaluate_call(node, arguments);
+  }
+  if (!accepts_nulls(node) && std::ranges::any_of(arguments, &ValueView::is_null)) {
     return {};
   }
   return keep_value(call_function(node, arguments, time_, session_));
+}
+
+ValueView ExpressionEvaluator::evaluate_call(const SqlExpression& node, RowView arguments) {
+  const RowFunction& function = *node.row_function;
+  if (const auto known = constant_calls_.find(&function); known != constant_calls_.end()) {
+    return known->second;
+  }
+  const auto mode = static_cast<CallMode>(node.index);
+  std::vector<Value> values;
+  std::size_t byte_count = 0;
+  function_runner_->run_function(function, arguments, [&](RowView row) {
+    if (mode == CallMode::kValue && !values.empty()) {
+      throw SqlError(sqlstate::kCardinalityViolation,
+                     "more than one row returned by a subquery used as an expression");
+    }
+    byte_count += values.emplace_back(mode == CallMode::kExists ? ValueView() : row[0])
+                      .get_view()
+                      .get_string_size();
+    check_array_size(values.size());
+    check_value_size(byte_count);
+  });
+  Value result = mode == CallMode::kExists  ? Value(!values.empty())
+                 : mode == CallMode::kArray ? make_array(values)
+                 : values.empty()           ? Value()
+                                            : std::move(values[0]);
+  return node.is_constant() ? ValueView(constant_calls_[&function] = std::move(result))
+                            : keep_value(result);
 }
 
 ValueView ExpressionEvaluator::find_element(const SqlExpression& node) {

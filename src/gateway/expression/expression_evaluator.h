@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
@@ -11,6 +13,14 @@ namespace tessdb::gateway {
 
 // The columns of all tables of a query, and its variables. Entries that are not used are null.
 using RowView = std::span<const ValueView>;
+using RowSink = absl::FunctionRef<void(RowView)>;
+
+class RowFunctionRunner {
+ public:
+  virtual ~RowFunctionRunner() = default;
+
+  virtual void run_function(const RowFunction& function, RowView arguments, RowSink sink) = 0;
+};
 
 // What expressions need from their session. The defaults suit a table definition.
 class SessionContext {
@@ -18,6 +28,7 @@ class SessionContext {
   virtual ~SessionContext() = default;
 
   virtual FormatContext get_format_context() { return {}; }
+  virtual Timestamp read_cluster_clock() { return {}; }
   // `argument` is null only if the function has none.
   virtual Value call_session_function(SessionFunction function, ValueView argument);
   // Returns the first of `count` consecutive values.
@@ -31,16 +42,25 @@ class ExpressionEvaluator {
   ExpressionEvaluator(SessionContext& session, std::span<const Value> parameters)
       : session_(session), time_(session.get_format_context()), parameters_(parameters) {}
 
+  // Returns an evaluator with the same parameters, for a subquery with these `arguments`.
+  [[nodiscard]] ExpressionEvaluator make_nested(RowView arguments) const;
+  [[nodiscard]] SessionContext& get_session() const { return session_; }
+  [[nodiscard]] const FormatContext& get_format_context() const { return time_; }
+  void set_function_runner(RowFunctionRunner* runner) { function_runner_ = runner; }
+
   Value evaluate_expression(const SqlExpression& expression, RowView row = {});
   // Returns true if no predicate is false or null.
   bool check_predicates(const ExpressionList& predicates, RowView row);
+  [[nodiscard]] std::span<const Value> get_parameters() const { return parameters_; }
   void set_parameters(std::span<const Value> parameters) { parameters_ = parameters; }
   // Sequence values are then allocated `row_count` at a time.
   void expect_rows(std::size_t row_count) {
-    expected_row_count_ = std::max<std::size_t>(row_count, 1);
+    expected_row_count_ = std::clamp<std::size_t>(row_count, 1, kMaxReservedRowCount);
   }
 
  private:
+  static constexpr std::size_t kMaxReservedRowCount = 16'384;
+
   struct ElementSet {
     boost::unordered_flat_set<std::string> keys;
     bool has_null = false;
@@ -55,6 +75,8 @@ class ExpressionEvaluator {
   ValueView evaluate_operator(const SqlExpression& node);
   ValueView evaluate_logical(const SqlExpression& node);
   ValueView evaluate_function(const SqlExpression& node);
+  ValueView apply_function(const SqlExpression& node);
+  ValueView evaluate_call(const SqlExpression& node, RowView arguments);
   ValueView find_element(const SqlExpression& node);
   std::int64_t take_sequence_value(const SqlExpression& node);
   ValueView keep_value(ValueView value);
@@ -63,12 +85,17 @@ class ExpressionEvaluator {
   SessionContext& session_;
   FormatContext time_;
   std::span<const Value> parameters_;
+  RowView arguments_;
+  RowFunctionRunner* function_runner_ = nullptr;
   RowView row_;
   ScratchArena arena_;
   std::size_t step_count_ = 0;
   std::size_t expected_row_count_ = 1;
   std::map<const SqlExpression*, ElementSet> element_sets_;
   std::map<const SqlExpression*, SequenceRange> sequence_ranges_;
+  std::map<const RowFunction*, Value> constant_calls_;
+  // IN, CASE and others repeat an operand, which one expression must still evaluate only once.
+  std::map<const void*, ValueView> volatile_values_;
 };
 
 // Both apply an operator of the cluster. Errors throw SqlError.

@@ -3,8 +3,13 @@
 #include <charconv>
 
 #include "engine/program/time_zone_marker.h"
+#include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/routine.h"
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/expression/stored_expression.h"
+#include "gateway/routine/token_reader.h"
 #include "gateway/sql_error.h"
+#include "gateway/stack_space.h"
 #include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
@@ -22,6 +27,7 @@ ExpressionPointer negate_if(bool is_negated, ExpressionPointer predicate) {
 }  // namespace
 
 ExpressionPointer ExpressionTranslator::translate_node(const ParseNode& node) {
+  check_stack_space();
   using Self = ExpressionTranslator;
   static constexpr std::pair<std::string_view, ExpressionPointer (Self::*)(const ParseNode&)>
       kTranslators[] = {{"A_Const", &Self::translate_constant},
@@ -36,6 +42,9 @@ ExpressionPointer ExpressionTranslator::translate_node(const ParseNode& node) {
                         {"CaseExpr", &Self::translate_case},
                         {"CoalesceExpr", &Self::translate_variadic},
                         {"MinMaxExpr", &Self::translate_variadic},
+                        {"SubLink", &Self::translate_subquery},
+                        {"RowExpr", &Self::translate_row},
+                        {"A_Indirection", &Self::translate_indirection},
                         {"FuncCall", &Self::translate_function},
                         {"SQLValueFunction", &Self::translate_keyword_function}};
   for (const auto& [type, translate] : kTranslators) {
@@ -62,6 +71,11 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
                                                      std::uint16_t column_index) {
   const ColumnSchema& column = table.get_schema().columns[column_index];
   const SqlType type = table.columns[column_index].type;
+  if (const auto texts = list_encoded_annotations<std::string>(column, "default_text");
+      !texts.empty()) {
+    NameScope scope;
+    return convert_for_column(translate_stored_text(texts[0], scope), table.columns[column_index]);
+  }
   const Expression computed_default = get_computed_default(column);
   if (computed_default.is_empty()) {
     return make_literal(column.default_value, type);
@@ -73,7 +87,8 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
           {make_literal(table.get_real_name(), kText), make_literal(column.name, kText)});
     }
     if (node.opcode == Opcode::kRandomId) {
-      return make_operator(node.opcode, kBytea, {});
+      return type == kUuid ? make_scalar_call("gen_random_uuid", {})
+                           : make_operator(node.opcode, kBytea, {});
     }
     // A default that was not defined with a conversion gets the one that its column needs.
     const bool is_local =
@@ -82,6 +97,22 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
                              is_local ? kTimestamp : kTimestampTz);
   };
   return make_cast(import_expression(computed_default, import_leaf), type);
+}
+
+ExpressionPointer ExpressionTranslator::translate_stored_node(const ParseNode& node,
+                                                              NameScope& scope) {
+  const VariableNames no_variables;
+  TranslationContext context{context_.time, context_.assumes_utc, {}, &no_variables};
+  ExpressionPointer value = ExpressionTranslator(context, scope, planner_).translate_node(node);
+  context_.has_current_time_literal |= context.has_current_time_literal;
+  return value;
+}
+
+ExpressionPointer ExpressionTranslator::translate_stored_text(const std::string& text,
+                                                              NameScope& scope) {
+  const auto tree = parse_embedded_sql(fmt::format("SELECT ({})", text));
+  const std::vector<ParseNode> targets = tree->get_statements()[0].get_list("targetList");
+  return translate_stored_node(targets.empty() ? ParseNode() : targets[0]["val"], scope);
 }
 
 // NOLINTNEXTLINE(readability-convert-member-functions-to-static)
@@ -106,7 +137,9 @@ ExpressionPointer ExpressionTranslator::translate_constant(const ParseNode& node
 
 ExpressionPointer ExpressionTranslator::translate_parameter(const ParseNode& node) {
   const std::int64_t number = node.get_integer("number");
-  if (number < 1 || number > UINT16_MAX) {
+  if (number < 1 || number > (context_.variables != nullptr
+                                  ? static_cast<std::int64_t>(context_.variables->numbered_count)
+                                  : UINT16_MAX)) {
     throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", number);
   }
   std::vector<SqlType>& types = context_.parameter_types;
@@ -114,16 +147,11 @@ ExpressionPointer ExpressionTranslator::translate_parameter(const ParseNode& nod
   return reference_parameter(number - 1);
 }
 
-ExpressionPointer ExpressionTranslator::translate_column(const ParseNode& node) {
-  const std::vector<std::string> names = node.get_names("fields");
-  if (names.size() > 2 || names.back().empty()) {
-    throw_unsupported(names.size() > 2 ? "a column name with a schema" : "* in an expression");
-  }
-  return scope_.resolve_column(names);
-}
-
 ExpressionPointer ExpressionTranslator::translate_cast(const ParseNode& node) {
-  const SqlType type = resolve_type(node["typeName"]);
+  const SqlType type = planner_ != nullptr
+                           ? resolve_declared_type(node["typeName"], planner_->get_schema(),
+                                                   planner_->get_dependencies())
+                           : resolve_type(node["typeName"]);
   if (type.precision && type.is_array) {
     throw_unsupported("a cast to an array of a type with a length or precision");
   }
@@ -160,7 +188,15 @@ ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node
   }
   const bool is_membership =
       (kind == "OP_ANY" && name == "=") || (kind == "OP_ALL" && name == "<>");
-  if (kind != "OP" && kind != "NULLIF" && !kind.ends_with("DISTINCT") && !is_membership) {
+  if (kind == "OP" && node["lexpr"].get_type() == "RowExpr" &&
+      node["rexpr"].get_type() == "RowExpr") {
+    return compare_rows(name, node["lexpr"], node["rexpr"]);
+  }
+  if (kind.ends_with("LIKE") && node["rexpr"].get_builtin_name("funcname") == "like_escape") {
+    throw_unsupported("LIKE with ESCAPE");
+  }
+  if (kind != "OP" && !kind.ends_with("LIKE") && kind != "NULLIF" && !kind.ends_with("DISTINCT") &&
+      !is_membership) {
     throw_unsupported(kind.starts_with("OP_") ? fmt::format("{} {}", name, kind.substr(3))
                                               : std::string(kind));
   }
@@ -170,6 +206,11 @@ ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node
   const ExpressionList operands = translate_list({node["lexpr"], node["rexpr"]});
   if (is_membership) {
     return negate_if(name == "<>", test_membership(operands[0], operands[1]));
+  }
+  const bool has_json_operand = operands[0]->type == kJsonb || operands[1]->type == kJsonb;
+  if (ExpressionPointer result =
+          kind == "OP" && has_json_operand ? apply_scalar_function(name, operands) : nullptr) {
+    return result;
   }
   ExpressionPointer result = apply_binary_operator(
       kind.ends_with("DISTINCT") ? "IS DISTINCT FROM" : name, operands[0], operands[1]);
@@ -196,7 +237,7 @@ ExpressionPointer ExpressionTranslator::translate_list_operator(const ParseNode&
   std::optional<SqlType> type = left->type;
   std::size_t constant_count = 0;
   for (const ExpressionPointer& item : items) {
-    if (type && item->is_constant()) {
+    if (type && item->is_constant() && !item->has_call) {
       type = find_list_type(*type, item->type);
       ++constant_count;
     }
@@ -208,13 +249,17 @@ ExpressionPointer ExpressionTranslator::translate_list_operator(const ParseNode&
   }
   for (ExpressionPointer& item : items) {
     const std::string_view bound = &item == items.data() ? ">=" : "<=";
-    if (type && *type != kUnknown && kind == "IN" && constant_count > 1 && item->is_constant()) {
+    if (type && *type != kUnknown && kind == "IN" && constant_count > 1 && item->is_constant() &&
+        !item->has_call) {
       item = convert_type(std::move(item), type->strip_modifier(), CastContext::kImplicit, "IN");
     }
-    item = apply_binary_operator(
-        kind == "IN" ? name : bound,
-        left->kind == SqlExpression::Kind::kParameter ? reference_parameter(left->index) : left,
-        item);
+    // As in PostgreSQL, each comparison of BETWEEN has its own volatile calls.
+    const bool repeats_calls = kind != "IN" && &item != items.data() && left->is_volatile;
+    const ExpressionPointer operand = repeats_calls ? translate_node(node["lexpr"])
+                                      : left->kind == SqlExpression::Kind::kParameter
+                                          ? reference_parameter(left->index)
+                                          : left;
+    item = apply_binary_operator(kind == "IN" ? name : bound, operand, item);
   }
   return negate_if(kind == "NOT_BETWEEN",
                    reduce_operands(name == "=" ? Opcode::kOr : Opcode::kAnd, kBool, items));
@@ -232,8 +277,16 @@ ExpressionPointer ExpressionTranslator::translate_boolean_operator(const ParseNo
 }
 
 ExpressionPointer ExpressionTranslator::translate_null_test(const ParseNode& node) {
-  return negate_if(node.get_text("nulltesttype") == "IS_NOT_NULL",
-                   make_operator(Opcode::kIsNull, kBool, {translate_node(node["arg"])}));
+  const bool is_negated = node.get_text("nulltesttype") == "IS_NOT_NULL";
+  const ExpressionPointer value = translate_node(node["arg"]);
+  // A record passes either test only if all of its fields do.
+  ExpressionList tests;
+  for (const NamedValue& field : value->type.row_type && !value->type.row_type->fields.empty()
+                                     ? list_fields(value)
+                                     : NamedValues{{"", value}}) {
+    tests.push_back(negate_if(is_negated, make_operator(Opcode::kIsNull, kBool, {field.value})));
+  }
+  return reduce_operands(Opcode::kAnd, kBool, tests);
 }
 
 ExpressionPointer ExpressionTranslator::translate_boolean_test(const ParseNode& node) {
@@ -273,7 +326,7 @@ ExpressionPointer ExpressionTranslator::translate_variadic(const ParseNode& node
   const Opcode extremum = name == "LEAST" ? Opcode::kMinimum : Opcode::kMaximum;
   ExpressionList operands = translate_list(node.get_list("args"));
   const SqlType type = unify_types(operands, name);
-  if (node["op"] && !type.is_storable()) {
+  if (node["op"] && (!type.is_comparable() || type.enum_type)) {
     throw_unsupported(fmt::format("{} of type {}", name, to_string(type)));
   }
   return reduce_operands(node["op"] ? extremum : Opcode::kCoalesce, type, operands);

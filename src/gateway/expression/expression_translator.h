@@ -1,12 +1,12 @@
 #pragma once
 
-#include "gateway/catalog/sql_table.h"
+#include "gateway/catalog/routine.h"
 #include "gateway/expression/name_scope.h"
 #include "gateway/expression/type_rules.h"
 
 namespace tessdb::gateway {
 
-enum class AggregateKind : std::uint8_t { kCount, kSum, kMin, kMax };
+enum class AggregateKind : std::uint8_t { kCount, kSum, kMin, kMax, kArray };
 
 struct Aggregate {
   AggregateKind kind = AggregateKind::kCount;
@@ -15,11 +15,27 @@ struct Aggregate {
   ExpressionPointer result;  // A column of kAggregateSource.
 };
 
+// What subqueries and calls of routines need from the planner of their statement.
+class SubqueryPlanner {
+ public:
+  virtual ~SubqueryPlanner() = default;
+
+  [[nodiscard]] virtual const SchemaCache& get_schema() const = 0;
+  // The statement must be planned again if one of these tables changes.
+  virtual std::vector<SqlTablePointer>& get_dependencies() = 0;
+  virtual void record_routine_call() = 0;
+  virtual void record_sequence_use(const SqlTablePointer& /*sequence*/) {}
+  // Returns a SqlFunction::kCall of `select`, which may refer to the names of `outer`.
+  virtual ExpressionPointer plan_subquery(const ParseNode& select, const NameScope& outer,
+                                          CallMode mode) = 0;
+};
+
 // Translates the expression nodes of one query. Errors throw SqlError.
 class ExpressionTranslator : public TypeRules {
  public:
-  ExpressionTranslator(TranslationContext& context, NameScope& scope)
-      : TypeRules(context), scope_(scope) {}
+  ExpressionTranslator(TranslationContext& context, NameScope& scope,
+                       SubqueryPlanner* planner = nullptr)
+      : TypeRules(context), scope_(scope), planner_(planner) {}
 
   // Aggregate calls are appended to `aggregates`, and are an error while it is null.
   void collect_aggregates(std::vector<Aggregate>* aggregates) { aggregates_ = aggregates; }
@@ -29,11 +45,25 @@ class ExpressionTranslator : public TypeRules {
   ExpressionPointer translate_predicate(const ParseNode& node, std::string_view clause);
   ExpressionPointer convert_for_column(ExpressionPointer value, const SqlColumn& column);
   ExpressionPointer make_default(const SqlTable& table, std::uint16_t column_index);
+  // Translates an expression of the catalog, which sees no name but those of `scope`.
+  ExpressionPointer translate_stored_node(const ParseNode& node, NameScope& scope);
+  ExpressionPointer translate_stored_text(const std::string& text, NameScope& scope);
+  // Returns the values that `*`, `ALIAS.*`, `RECORD.*` or `(RECORD).*` stands for, or std::nullopt
+  // for any other node.
+  std::optional<NamedValues> expand_star(const ParseNode& node);
+  // `node` is a FuncCall. Returns a SqlFunction::kCall for a routine or a built-in function that
+  // returns a set, and otherwise null.
+  ExpressionPointer translate_row_function(const ParseNode& node);
+  // Also returns the argument of each output parameter.
+  ExpressionPointer translate_procedure_call(const ParseNode& node,
+                                             std::vector<ParseNode>& outputs);
+  ExpressionPointer translate_default_value(const RoutineParameter& parameter);
+  // Returns true if `node` is the FuncCall of a function that returns a set.
+  [[nodiscard]] bool is_set_function(const ParseNode& node) const;
 
  private:
   ExpressionPointer translate_constant(const ParseNode& node);
   ExpressionPointer translate_parameter(const ParseNode& node);
-  ExpressionPointer translate_column(const ParseNode& node);
   ExpressionPointer translate_cast(const ParseNode& node);
   ExpressionPointer translate_array(const ParseNode& node);
   ExpressionPointer translate_operator(const ParseNode& node);
@@ -46,18 +76,69 @@ class ExpressionTranslator : public TypeRules {
   ExpressionList translate_list(const std::vector<ParseNode>& nodes);
   ExpressionPointer make_array(ExpressionList elements, SqlType element_type);
 
+  // record_translator.cpp
+  ExpressionPointer translate_column(const ParseNode& node);
+  ExpressionPointer resolve_name(const std::vector<std::string>& names);
+  [[nodiscard]] ExpressionPointer find_variable(const std::vector<std::string>& names) const;
+  ExpressionPointer translate_indirection(const ParseNode& node);
+  ExpressionPointer apply_indirections(const ParseNode& base,
+                                       std::span<const ParseNode> indirections);
+  ExpressionPointer translate_row(const ParseNode& node);
+  ExpressionPointer compare_rows(const std::string& name, const ParseNode& left,
+                                 const ParseNode& right);
+
+  // call_translator.cpp
+  [[nodiscard]] SubqueryPlanner& get_planner(std::string_view construct) const;
+  ExpressionPointer translate_subquery(const ParseNode& node);
+  [[nodiscard]] std::vector<RoutinePointer> find_routines(const ParseNode& node) const;
+  // Returns null if no routine of `candidates` accepts `arguments`.
+  ExpressionPointer call_routine(const std::vector<RoutinePointer>& candidates,
+                                 const NamedValues& arguments, bool is_procedure_call,
+                                 std::vector<std::size_t>* output_indexes = nullptr);
+  NamedValues translate_arguments(const ParseNode& node);
+  ExpressionPointer call_set_function(const std::string& name, ExpressionList arguments);
+
+  // builtin_translator.cpp. These return null if no such function accepts the arguments.
+  ExpressionPointer apply_builtin(const std::string& name, const ExpressionList& arguments);
+  ExpressionPointer apply_scalar_function(const std::string& name, ExpressionList arguments);
+  ExpressionPointer apply_text_operator(const std::string& name, const ExpressionList& arguments);
+  ExpressionPointer apply_formatting(const std::string& name, ExpressionList arguments);
+  ExpressionPointer apply_array_function(const std::string& name, const ExpressionList& arguments);
+  ExpressionPointer make_interval(const NamedValues& arguments);
+
+  // json_functions.cpp. Likewise.
+  ExpressionPointer apply_json_function(const std::string& name, const ExpressionList& arguments);
+
   // function_translator.cpp
   ExpressionPointer translate_function(const ParseNode& node);
   ExpressionPointer translate_keyword_function(const ParseNode& node);
-  ExpressionPointer translate_aggregate(const ParseNode& node, AggregateKind kind,
-                                        const std::string& name);
+  ExpressionPointer translate_aggregate(const ParseNode& node, const std::string& name);
+  // For array_agg, string_agg, json_agg and jsonb_agg.
+  ExpressionPointer translate_collection(const ParseNode& node, const std::string& name);
+  // Returns the array of `value` for the rows with `filter`, in the order that `node` requests.
+  ExpressionPointer collect_values(const ParseNode& node, const ExpressionPointer& value,
+                                   const ExpressionPointer& filter,
+                                   std::vector<Aggregate>& aggregates);
+  ExpressionPointer translate_next_value(const ParseNode& argument);
+  ExpressionPointer add_aggregate(AggregateKind kind, bool is_distinct,
+                                  const ExpressionPointer& argument, const std::string& name);
   ExpressionPointer apply_function(const std::string& name, ExpressionList arguments);
   // These return null if the function does not exist for the arguments.
   ExpressionPointer apply_unary_function(const std::string& name, const ExpressionPointer& value);
   ExpressionPointer apply_time_function(const std::string& name, const ExpressionList& arguments);
 
   NameScope& scope_;
+  SubqueryPlanner* planner_;  // Null in a table definition.
   std::vector<Aggregate>* aggregates_ = nullptr;
+  int default_depth_ = 0;  // Of the default values of parameters, which may call routines.
 };
+
+// Returns a record of `fields`.
+ExpressionPointer make_record(const NamedValues& fields);
+// Precondition: `record` has a RowType.
+NamedValues list_fields(const ExpressionPointer& record);
+// Throws 42883. `kind` is "function" or "procedure".
+[[noreturn]] void throw_undefined_function(const std::string& name, const ExpressionList& arguments,
+                                           std::string_view kind = "function");
 
 }  // namespace tessdb::gateway

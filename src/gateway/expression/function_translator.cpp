@@ -2,7 +2,11 @@
 
 #include <variant>
 
+#include "gateway/catalog/column_annotations.h"
 #include "gateway/expression/expression_translator.h"
+#include "gateway/expression/scalar_functions.h"
+#include "gateway/expression/sort_keys.h"
+#include "gateway/routine/token_reader.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
 
@@ -44,6 +48,8 @@ constexpr FunctionSignature kSignatures[] = {
     {"tessdb_outcome", SessionFunction::kOutcome, kText, kText},
     {"tessdb_last_commit_epoch", SessionFunction::kLastCommitEpoch},
     {"tessdb_durable_epoch", SessionFunction::kDurableEpoch},
+    {"tessdb_protected_epoch", SessionFunction::kProtectedEpoch},
+    {"tessdb_wait_until_protected", SessionFunction::kWaitUntilProtected, kText, kText},
     {"tessdb_epoch_status", SessionFunction::kEpochStatus, kText, kText},
 };
 
@@ -54,17 +60,36 @@ constexpr std::pair<std::string_view, SqlTypeId> kCurrentTimeFunctions[] = {
     {"LOCALTIMESTAMP", kTimestamp},
     {"CURRENT_DATE", kDate}};
 
-// In the order of AggregateKind.
-constexpr std::array<std::string_view, 4> kAggregateNames = {"count", "sum", "min", "max"};
+constexpr std::pair<std::string_view, AggregateKind> kAggregates[] = {
+    {"count", AggregateKind::kCount}, {"sum", AggregateKind::kSum},
+    {"min", AggregateKind::kMin},     {"max", AggregateKind::kMax},
+    {"avg", AggregateKind::kSum},     {"bool_and", AggregateKind::kMin},
+    {"every", AggregateKind::kMin},   {"bool_or", AggregateKind::kMax}};
 
-[[noreturn]] void throw_undefined_function(const std::string& name,
-                                           const ExpressionList& arguments) {
-  std::vector<std::string> types;
-  for (const ExpressionPointer& argument : arguments) {
-    types.push_back(to_string(argument->type));
-  }
-  throw SqlError(sqlstate::kUndefinedFunction, "function {}({}) does not exist", name,
-                 fmt::join(types, ", "));
+const std::pair<std::string_view, AggregateKind>* find_aggregate(std::string_view name) {
+  const auto* entry =
+      std::ranges::find(kAggregates, name, &std::pair<std::string_view, AggregateKind>::first);
+  return entry == std::end(kAggregates) ? nullptr : entry;
+}
+
+// Returns true for the common functions of PostgreSQL, as opposed to a routine that does not exist.
+bool is_postgres_function(std::string_view name) {
+  constexpr std::string_view kPrefixes[] = {"array_",  "bit_",   "json",     "make_", "pg_",
+                                            "regexp_", "stddev", "string_",  "to_",   "txid_",
+                                            "uuid_",   "var_",   "CURRENT_", "LOCAL"};
+  constexpr std::string_view kNames =
+      " age ascii cbrt chr convert_from convert_to currval date_bin decode dense_rank div exp "
+      "hashtext initcap isfinite justify_interval lag lastval lead ln log "
+      "overlaps overlay percentile_cont pi quote_ident quote_literal rank row_number "
+      "set_config setval sha256 sign sqrt statement_timestamp timeofday width_bucket ";
+  return std::ranges::any_of(kPrefixes,
+                             [&](std::string_view prefix) { return name.starts_with(prefix); }) ||
+         kNames.find(fmt::format(" {} ", name)) != std::string_view::npos;
+}
+
+bool has_outer_value(const ExpressionPointer& value) {
+  return value->is_function(SqlFunction::kArgument) ||
+         std::ranges::any_of(value->operands, has_outer_value);
 }
 
 // Returns kUnknown if the aggregate does not accept `argument`.
@@ -72,8 +97,11 @@ SqlType get_aggregate_type(AggregateKind kind, SqlType argument) {
   if (kind == AggregateKind::kCount) {
     return kInt8;
   }
+  if (kind == AggregateKind::kArray) {
+    return {argument.id, true};
+  }
   if (kind != AggregateKind::kSum) {
-    if (argument == kBool || argument == kBytea) {
+    if (argument == kBool || argument == kBytea || argument.id >= kUuid) {
       return kUnknown;
     }
     return argument.id == kVarchar ? kText : argument;
@@ -86,18 +114,51 @@ SqlType get_aggregate_type(AggregateKind kind, SqlType argument) {
 
 }  // namespace
 
+void throw_undefined_function(const std::string& name, const ExpressionList& arguments,
+                              std::string_view kind) {
+  std::vector<std::string> types;
+  for (const ExpressionPointer& argument : arguments) {
+    types.push_back(to_string(argument->type));
+  }
+  SqlError error(sqlstate::kUndefinedFunction, "{} {}({}) does not exist", kind, name,
+                 fmt::join(types, ", "));
+  error.may_be_unsupported = true;
+  throw std::move(error);
+}
+
 ExpressionPointer ExpressionTranslator::translate_function(const ParseNode& node) {
-  node.allow_fields({"funcname", "args", "agg_star", "agg_distinct", "funcformat"});
   const std::string name = node.get_builtin_name("funcname");
-  if (node["agg_star"] && name != "count") {
+  if (find_aggregate(name) != nullptr) {
+    return translate_aggregate(node, name);
+  }
+  if (name == "array_agg" || name == "string_agg" || name == "json_agg" || name == "jsonb_agg") {
+    return translate_collection(node, name);
+  }
+  node.allow_fields({"funcname", "args", "agg_star", "agg_distinct", "funcformat"});
+  if (name == "nextval" && node.get_list("args").size() == 1) {
+    return translate_next_value(node.get_list("args")[0]);
+  }
+  if (node["agg_star"]) {
     throw_undefined_function(name, {});
   }
-  if (const auto* aggregate = std::ranges::find(kAggregateNames, name);
-      aggregate != kAggregateNames.end()) {
-    return translate_aggregate(
-        node, static_cast<AggregateKind>(aggregate - kAggregateNames.begin()), name);
+  if (is_set_function(node)) {
+    throw_unsupported(fmt::format("the set-returning function {} within an expression", name));
   }
-  ExpressionPointer result = apply_function(name, translate_list(node.get_list("args")));
+  const NamedValues arguments = translate_arguments(node);
+  ExpressionPointer result = call_routine(find_routines(node), arguments, false);
+  if (result && result->type == kChar) {
+    result = make_operator(Opcode::kTrimSpaces, kChar, {result});
+  } else if (!result && name == "make_interval") {
+    result = make_interval(arguments);
+  }
+  if (!result) {
+    ExpressionList values(arguments.size());
+    std::ranges::transform(arguments, values.begin(), &NamedValue::value);
+    if (name == "make_interval" || (!arguments.empty() && !arguments.back().name.empty())) {
+      throw_undefined_function(name, values);
+    }
+    result = apply_function(name, std::move(values));
+  }
   if (node["agg_distinct"]) {
     throw SqlError(sqlstate::kWrongObjectType,
                    "DISTINCT specified, but {} is not an aggregate function", name);
@@ -110,38 +171,187 @@ ExpressionPointer ExpressionTranslator::translate_keyword_function(const ParseNo
 }
 
 ExpressionPointer ExpressionTranslator::translate_aggregate(const ParseNode& node,
-                                                            AggregateKind kind,
                                                             const std::string& name) {
+  node.allow_fields({"funcname", "args", "agg_star", "agg_distinct", "agg_filter", "funcformat"});
+  if (node["agg_star"] && name != "count") {
+    throw_undefined_function(name, {});
+  }
   std::vector<Aggregate>* aggregates = std::exchange(aggregates_, nullptr);
   if (aggregates == nullptr) {
     throw SqlError(sqlstate::kGroupingError, "the aggregate function {} is not allowed here", name);
   }
   const ExpressionList arguments = node["agg_star"] ? ExpressionList{make_literal(true, kBool)}
                                                     : translate_list(node.get_list("args"));
+  const ExpressionPointer filter =
+      node["agg_filter"] ? translate_predicate(node["agg_filter"], "FILTER") : nullptr;
   aggregates_ = aggregates;
   if (arguments.size() != 1) {
     throw_undefined_function(name, arguments);
   }
-  Aggregate aggregate{kind, static_cast<bool>(node["agg_distinct"]), resolve_unknown(arguments[0])};
-  if (!aggregate.argument->type.is_storable()) {
-    throw_unsupported(fmt::format("{}({})", name, to_string(aggregate.argument->type)));
+  ExpressionPointer value = resolve_unknown(arguments[0]);
+  if (filter) {
+    value =
+        make_operator(Opcode::kIfElse, value->type, {filter, value, make_literal({}, value->type)});
   }
-  const SqlType type = get_aggregate_type(kind, aggregate.argument->type);
-  if (type == kUnknown) {
+  if (value->sources == 0 && has_outer_value(value)) {
+    throw_unsupported("an aggregate of the columns of an outer query");
+  }
+  const AggregateKind kind = find_aggregate(name)->second;
+  if (value->type.enum_type && kind != AggregateKind::kCount) {
+    throw_unsupported(name + " of an enum");
+  }
+  const bool is_distinct = static_cast<bool>(node["agg_distinct"]);
+  if (name == "avg") {
+    if (value->is_volatile) {
+      throw_unsupported("avg of a volatile value");
+    }
+    const SqlType type = value->type.is_float() ? kFloat8 : kNumeric;
+    const ExpressionPointer sum = add_aggregate(
+        kind, is_distinct, value->type == kFloat4 ? relabel_type(value, kFloat8) : value, name);
+    return apply_binary_operator("/", convert_type(sum, type, CastContext::kImplicit, name),
+                                 add_aggregate(AggregateKind::kCount, is_distinct, value, name));
+  }
+  return add_aggregate(kind, is_distinct, value, name);
+}
+
+ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& node,
+                                                             const std::string& name) {
+  node.allow_fields({"funcname", "args", "agg_distinct", "agg_filter", "agg_order", "funcformat"});
+  std::vector<Aggregate>* aggregates = std::exchange(aggregates_, nullptr);
+  if (aggregates == nullptr) {
+    throw SqlError(sqlstate::kGroupingError, "the aggregate function {} is not allowed here", name);
+  }
+  const ExpressionList arguments = translate_list(node.get_list("args"));
+  const ExpressionPointer filter = node["agg_filter"]
+                                       ? translate_predicate(node["agg_filter"], "FILTER")
+                                       : make_literal(true, kBool);
+  const std::vector<SqlType> text_types = {kText, kText};
+  if (name == "string_agg" ? !choose_overload(name, {&text_types, 1}, arguments)
+                           : arguments.size() != 1) {
     throw_undefined_function(name, arguments);
   }
-  for (const Aggregate& other : *aggregates) {
+  if (name == "array_agg") {
+    return collect_values(node, resolve_unknown(arguments[0]), filter, *aggregates);
+  }
+  const auto make_text = [](std::string_view text) { return make_literal(text, kText); };
+  if (name == "string_agg") {
+    const ExpressionPointer text = convert_type(arguments[0], kText, CastContext::kImplicit, name);
+    const ExpressionPointer separator =
+        convert_type(arguments[1], kText, CastContext::kImplicit, name);
+    if (!separator->is_constant()) {
+      throw_unsupported("string_agg with a separator that depends on the row");
+    }
+    const ExpressionPointer has_text =
+        make_operator(Opcode::kNot, kBool, {make_operator(Opcode::kIsNull, kBool, {text})});
+    return make_scalar_call(
+        "$join_array",
+        {collect_values(node, text, make_operator(Opcode::kAnd, kBool, {filter, has_text}),
+                        *aggregates),
+         make_operator(Opcode::kCoalesce, kText, {separator, make_text("")})});
+  }
+  const ExpressionPointer json =
+      apply_function(name == "json_agg" ? "to_json" : "to_jsonb", {resolve_unknown(arguments[0])});
+  const ExpressionPointer elements =
+      collect_values(node, make_operator(Opcode::kCoalesce, kText, {json, make_text("null")}),
+                     filter, *aggregates);
+  const ExpressionPointer text =
+      make_scalar_call("$join_texts", {make_text(""), make_text("["),
+                                       make_scalar_call("$join_array", {elements, make_text(", ")}),
+                                       make_text("]")});
+  return make_operator(
+      Opcode::kIfElse, json->type,
+      {make_operator(Opcode::kIsNull, kBool, {elements}), make_literal({}, json->type), text});
+}
+
+ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
+                                                       const ExpressionPointer& value,
+                                                       const ExpressionPointer& filter,
+                                                       std::vector<Aggregate>& aggregates) {
+  if (!value->type.is_storable()) {
+    throw_unsupported("an array of " + to_string(value->type));
+  }
+  ExpressionList fields = {restore_padding(value)};
+  std::vector<SortKey> keys;
+  for (const ParseNode& item : node.get_list("agg_order")) {
+    keys.push_back(translate_sort_key(item, fields.size()));
+    fields.push_back(get_sort_value(resolve_unknown(translate_node(item["node"]))));
+    if (!fields.back()->type.is_comparable()) {
+      throw_unsupported("ORDER BY with a value of type " + to_string(fields.back()->type));
+    }
+  }
+  const bool is_distinct = static_cast<bool>(node["agg_distinct"]);
+  if (is_distinct) {
+    keys.push_back({fields.size()});
+    fields.push_back(get_sort_value(value));
+  }
+  const ExpressionPointer record =
+      make_operator(Opcode::kIfElse, kBytea,
+                    {filter, make_function(SqlFunction::kMakeRecord, kRecord, std::move(fields)),
+                     make_literal({}, kBytea)});
+  if (record->sources == 0 && has_outer_value(record)) {
+    throw_unsupported("an aggregate of the columns of an outer query");
+  }
+  aggregates_ = &aggregates;
+  return relabel_type(
+      make_scalar_call("$sort_records",
+                       {add_aggregate(AggregateKind::kArray, is_distinct, record, "array_agg"),
+                        make_literal(Bytes{encode_to_string(keys)}, kBytea)}),
+      {value->type.id, true});
+}
+
+ExpressionPointer ExpressionTranslator::translate_next_value(const ParseNode& argument) {
+  if (argument.get_type() == "TypeCast") {
+    return translate_next_value(argument["arg"]);
+  }
+  if (argument.get_type() != "A_Const" || !argument["sval"]) {
+    throw_unsupported("nextval of a name that is not a literal");
+  }
+  const std::string name =
+      get_unqualified_name(TokenReader(argument.get_constant_text()).read_qualified_name());
+  const SchemaCache::TableMap& tables = get_planner("nextval").get_schema().get_tables();
+  const auto table = tables.find(name);
+  if (table == tables.end()) {
+    throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
+  }
+  const SequenceOptions options = get_sequence_options(table->second->get_schema());
+  planner_->record_sequence_use(table->second);
+  const ExpressionPointer number = make_function(
+      SqlFunction::kNextValue, kInt8,
+      {make_literal(name, kText), make_literal(table->second->columns[0].name, kText)});
+  const ExpressionPointer step_count =
+      make_operator(Opcode::kSubtract, kInt8, {number, make_literal(1, kInt8)});
+  return make_operator(Opcode::kAdd, kInt8,
+                       {make_operator(Opcode::kMultiply, kInt8,
+                                      {step_count, make_literal(options.increment, kInt8)}),
+                        make_literal(options.start, kInt8)});
+}
+
+ExpressionPointer ExpressionTranslator::add_aggregate(AggregateKind kind, bool is_distinct,
+                                                      const ExpressionPointer& argument,
+                                                      const std::string& name) {
+  Aggregate aggregate{kind, is_distinct, argument};
+  if (!aggregate.argument->type.is_storable() || (is_distinct && !argument->type.is_comparable())) {
+    throw_unsupported(fmt::format("{}({})", name, to_string(aggregate.argument->type)));
+  }
+  const bool is_boolean = name.starts_with("bool_") || name == "every";
+  const SqlType type = !is_boolean               ? get_aggregate_type(kind, argument->type)
+                       : argument->type == kBool ? kBool
+                                                 : kUnknown;
+  if (type == kUnknown) {
+    throw_undefined_function(name, {argument});
+  }
+  for (const Aggregate& other : *aggregates_) {
     if (other.kind == kind && other.is_distinct == aggregate.is_distinct &&
         other.result->type == type && is_same_expression(*other.argument, *aggregate.argument)) {
       return other.result;
     }
   }
-  if (aggregates->size() == kMaxReturnedValueCount) {
+  if (aggregates_->size() == kMaxReturnedValueCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "the query has more than {} aggregates",
-                   aggregates->size());
+                   aggregates_->size());
   }
   aggregate.result = make_column(kAggregateSource, scope_.allocate_entries(1), type);
-  return aggregates->emplace_back(std::move(aggregate)).result;
+  return aggregates_->emplace_back(std::move(aggregate)).result;
 }
 
 ExpressionPointer ExpressionTranslator::apply_function(const std::string& name,
@@ -156,11 +366,15 @@ ExpressionPointer ExpressionTranslator::apply_function(const std::string& name,
   if (name == "abs" || name == "length" || name == "char_length") {
     result =
         arguments.size() == 1 ? apply_unary_function(name, resolve_unknown(arguments[0])) : nullptr;
-  } else if (name == "extract" || name == "timezone") {
+  } else if (name == "extract" || name == "date_part" || name == "timezone") {
     result = arguments.size() == 2 ? apply_time_function(name, arguments) : nullptr;
   } else if (clock != std::end(kCurrentTimeFunctions) && arguments.empty()) {
     result = convert_type(make_operator(Opcode::kCurrentTime, kTimestampTz, {}), clock->second,
                           CastContext::kExplicit, name);
+  } else if (signature == std::end(kSignatures) && (result = apply_builtin(name, arguments))) {
+    return result;
+  } else if (signature == std::end(kSignatures) && !is_postgres_function(name)) {
+    throw_undefined_function(name, arguments);
   } else if (signature == std::end(kSignatures) ||
              arguments.size() != (signature->argument_type == kUnknown ? 0 : 1)) {
     throw_unsupported(fmt::format("the function {} with {} arguments", name, arguments.size()));
@@ -195,10 +409,15 @@ ExpressionPointer ExpressionTranslator::apply_unary_function(const std::string& 
 ExpressionPointer ExpressionTranslator::apply_time_function(const std::string& name,
                                                             const ExpressionList& arguments) {
   const ExpressionPointer& time = arguments[1];
+  if (name == "date_part") {
+    const ExpressionPointer field = apply_time_function("extract", arguments);
+    return field ? convert_type(field, kFloat8, CastContext::kImplicit, name) : nullptr;
+  }
   if (name == "extract") {
     if (arguments[0]->kind != SqlExpression::Kind::kLiteral ||
         arguments[0]->value.get_view() != ValueView("epoch")) {
-      throw_unsupported("EXTRACT of a field other than epoch");
+      return apply_scalar_function(
+          name, {arguments[0], time->type == kDate ? make_cast(time, kTimestamp) : time});
     }
     return time->type.get_category() == TypeCategory::kTime || time->type == kInterval
                ? make_function(SqlFunction::kToEpochSeconds, kNumeric, {time})

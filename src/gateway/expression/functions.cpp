@@ -6,6 +6,8 @@
 #include <cmath>
 
 #include "common/errors.h"
+#include "engine/program/text_operators.h"
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/array_value.h"
 #include "gateway/types/datetime.h"
@@ -17,19 +19,12 @@ namespace {
 using enum SqlTypeId;
 
 Value format_text(SqlType type, ValueView value, const FormatContext& context) {
-  Buffer text;
-  append_text_value(text, type, value, context);
+  std::string text = format_output(type, value, context);
   // The cast shows a prefix length that the output format omits.
-  if (type == kInet && text.get_view().find('/') == std::string_view::npos) {
-    text.append(text.get_view().find(':') == std::string_view::npos ? "/32" : "/128");
+  if (type == kInet && text.find('/') == std::string::npos) {
+    text += text.find(':') == std::string::npos ? "/32" : "/128";
   }
-  return text.get_view();
-}
-
-std::string_view truncate_text(std::string_view text, std::int64_t max_length) {
-  const auto* end = std::ranges::find_if(
-      text, [&](char byte) { return (byte & 0xC0) != 0x80 && max_length-- == 0; });
-  return {text.begin(), end};
+  return text;
 }
 
 Value convert_to_exact_integer(std::string_view decimal) {
@@ -62,6 +57,18 @@ Interval multiply_interval(Interval interval, double factor) {
     throw_unsupported("a fraction of an interval with days or months");
   }
   return {static_cast<std::int64_t>(microseconds)};
+}
+
+Interval add_intervals(Interval left, Interval right) {
+  return Interval::from_parts(__int128{left.microseconds} + right.microseconds,
+                              __int128{left.days} + right.days,
+                              __int128{left.months} + right.months);
+}
+
+Value get_element(ValueView list, std::int64_t position) {
+  std::vector<Value> elements = list_elements(list);
+  return position < 1 || position > std::ssize(elements) ? Value()
+                                                         : std::move(elements[position - 1]);
 }
 
 Interval subtract_times(Timestamp left, Timestamp right) {
@@ -140,7 +147,7 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
     case SqlFunction::kPadSpaces:
       return format_text(node.operands[0]->type, first, time);
     case SqlFunction::kTruncateText:
-      return truncate_text(first.get_string(), last.get_int64());
+      return take_left_characters(first.get_string(), last.get_int64());
     case SqlFunction::kParseText:
       return parse_text_value(node.computed_type, first.get_string(), time);
     case SqlFunction::kToLowerCase:
@@ -176,16 +183,33 @@ Value call_function(const SqlExpression& node, std::span<const ValueView> argume
     case SqlFunction::kFromEpochSeconds:
       return convert_from_epoch_seconds(first.get_double());
     case SqlFunction::kMakeArray:
+    case SqlFunction::kMakeRecord:
       return make_array({arguments.begin(), arguments.end()});
+    case SqlFunction::kGetElement:
+      return get_element(first, last.get_int64());
+    case SqlFunction::kOutputText:
+      return format_output(node.operands[0]->type, first, time);
+    case SqlFunction::kAddIntervals:
+      return add_intervals(Interval::decode_value(first), Interval::decode_value(last))
+          .encode_value();
+    case SqlFunction::kScalar:
+      return get_scalar_function(node.index).compute({node, arguments, time, session});
     case SqlFunction::kCastArray:
       return cast_array(node.computed_type, first);
     case SqlFunction::kListIntegers:
       return list_integers(first.get_int64(), last.get_int64());
     case SqlFunction::kIsElement:
     case SqlFunction::kNextValue:
+    case SqlFunction::kArgument:
+    case SqlFunction::kCall:
       break;
   }
   TESSDB_CHECK(false, "the function needs the evaluator");
+}
+
+bool accepts_nulls(const SqlExpression& node) {
+  return node.function == SqlFunction::kMakeArray || node.function == SqlFunction::kMakeRecord ||
+         (node.function == SqlFunction::kScalar && get_scalar_function(node.index).accepts_nulls);
 }
 
 }  // namespace tessdb::gateway

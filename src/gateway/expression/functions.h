@@ -8,5 +8,7 @@ namespace tessdb::gateway {
 // throw SqlError.
 Value call_function(const SqlExpression& node, std::span<const ValueView> arguments,
                     const FormatContext& time, SessionContext& session);
+// Returns false if a null argument makes the function of `node` null.
+bool accepts_nulls(const SqlExpression& node);
 
 }  // namespace tessdb::gateway

@@ -15,27 +15,57 @@ void NameScope::add_relation(std::string alias, NamedValues columns) {
   relations_.emplace_back(std::move(alias), std::move(columns));
 }
 
-ExpressionPointer NameScope::resolve_column(const std::vector<std::string>& names) const {
-  if (ExpressionPointer value = find_named_value(
-          names.size() == 1 ? unqualified_columns_ : list_columns(names[0]), names.back())) {
-    return value;
-  }
-  throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", fmt::join(names, "."));
+const NamedValues* NameScope::find_own_relation(const std::string& alias) const {
+  const auto relation =
+      std::ranges::find(relations_, alias, &std::pair<std::string, NamedValues>::first);
+  return is_hidden_ || relation == relations_.end() ? nullptr : &relation->second;
 }
 
-const NamedValues& NameScope::list_columns(const std::string& alias) const {
-  if (alias.empty()) {
-    if (relations_.empty()) {
-      throw SqlError(sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid");
+ExpressionPointer NameScope::find_column(const std::vector<std::string>& names) const {
+  if (names.size() == 1) {
+    if (ExpressionPointer value =
+            is_hidden_ ? nullptr : find_named_value(unqualified_columns_, names[0])) {
+      return value;
     }
-    return unqualified_columns_;
+  } else if (const NamedValues* columns = find_own_relation(names[0])) {
+    return find_named_value(*columns, names[1]);
   }
-  for (const auto& [candidate, columns] : relations_) {
-    if (candidate == alias) {
-      return columns;
-    }
+  const ExpressionPointer value = outer_ != nullptr ? outer_->names.find_column(names) : nullptr;
+  return value ? outer_->capture_value(value) : nullptr;
+}
+
+std::optional<NamedValues> NameScope::find_relation(const std::string& alias) const {
+  if (const NamedValues* columns = find_own_relation(alias)) {
+    return *columns;
   }
-  throw SqlError(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", alias);
+  std::optional<NamedValues> columns =
+      outer_ != nullptr ? outer_->names.find_relation(alias) : std::nullopt;
+  for (std::size_t index = 0; columns && index < columns->size(); ++index) {
+    (*columns)[index].value = outer_->capture_value((*columns)[index].value);
+  }
+  return columns;
+}
+
+const NamedValues& NameScope::list_columns() const {
+  if (relations_.empty()) {
+    throw SqlError(sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid");
+  }
+  return unqualified_columns_;
+}
+
+ExpressionPointer OuterScope::capture_value(const ExpressionPointer& value) {
+  const std::uint32_t index = std::ranges::find_if(arguments,
+                                                   [&](const ExpressionPointer& argument) {
+                                                     return is_same_expression(*argument, *value);
+                                                   }) -
+                              arguments.begin();
+  if (index == arguments.size()) {
+    arguments.push_back(value);
+  }
+  return make_node({.kind = SqlExpression::Kind::kFunction,
+                    .type = value->type,
+                    .function = SqlFunction::kArgument,
+                    .index = index});
 }
 
 ExpressionPointer find_named_value(std::span<const NamedValue> columns, const std::string& name) {

@@ -11,9 +11,22 @@ struct NamedValue {
 
 using NamedValues = std::vector<NamedValue>;
 
+class NameScope;
+
+// The query around a subquery.
+struct OuterScope {
+  // Returns the SqlFunction::kArgument that stands for `value` in the subquery.
+  ExpressionPointer capture_value(const ExpressionPointer& value);
+
+  const NameScope& names;
+  ExpressionList arguments{};
+};
+
 // The names of one query, and the layout of its row. Errors throw SqlError.
 class NameScope {
  public:
+  explicit NameScope(OuterScope* outer = nullptr) : outer_(outer) {}
+
   // Returns the index of the first of `count` new entries of the row.
   std::size_t allocate_entries(std::size_t count) {
     return std::exchange(row_width_, row_width_ + count);
@@ -21,14 +34,26 @@ class NameScope {
   [[nodiscard]] std::size_t get_row_width() const { return row_width_; }
 
   void add_relation(std::string alias, NamedValues columns);
-  // `names` is [COLUMN] or [ALIAS, COLUMN].
-  [[nodiscard]] ExpressionPointer resolve_column(const std::vector<std::string>& names) const;
-  // Returns the columns of `ALIAS.*`, or of `*` if `alias` is empty.
-  [[nodiscard]] const NamedValues& list_columns(const std::string& alias) const;
+  // `names` is [COLUMN] or [ALIAS, COLUMN]. Both also search the outer queries, and fail with null.
+  [[nodiscard]] ExpressionPointer find_column(const std::vector<std::string>& names) const;
+  [[nodiscard]] std::optional<NamedValues> find_relation(const std::string& alias) const;
+  void record_outer_join() { has_outer_join_ = true; }
+  [[nodiscard]] bool has_outer_join() const {
+    return has_outer_join_ || (outer_ != nullptr && outer_->names.has_outer_join());
+  }
+  // A subquery in FROM without LATERAL sees only the outer queries.
+  void set_hidden(bool is_hidden) { is_hidden_ = is_hidden; }
+  // Returns the columns of `*`.
+  [[nodiscard]] const NamedValues& list_columns() const;
   // The columns that need no alias. A join with USING rearranges them.
   [[nodiscard]] NamedValues& get_unqualified_columns() { return unqualified_columns_; }
 
  private:
+  [[nodiscard]] const NamedValues* find_own_relation(const std::string& alias) const;
+
+  OuterScope* outer_;
+  bool is_hidden_ = false;
+  bool has_outer_join_ = false;
   std::vector<std::pair<std::string, NamedValues>> relations_;
   NamedValues unqualified_columns_;
   std::size_t row_width_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/expression/type_rules.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/datetime.h"
@@ -70,7 +71,7 @@ SqlType TypeRules::choose_operand_type(std::string_view name, SqlType left, SqlT
   if (!type) {
     throw_undefined_operator(name, left, right);
   }
-  if (!type->is_storable()) {
+  if (*type != kUnknown && !type->is_comparable()) {
     throw_unsupported_operator(name, left, right);
   }
   if (*type == kFloat4 && left != right && left != kUnknown && right != kUnknown) {
@@ -82,6 +83,19 @@ SqlType TypeRules::choose_operand_type(std::string_view name, SqlType left, SqlT
 ExpressionPointer TypeRules::apply_binary_operator(std::string_view name, ExpressionPointer left,
                                                    ExpressionPointer right) {
   if (const auto opcode = find_operator(kComparisonOperators, name)) {
+    if (const SqlType type = left->type.enum_type ? left->type : right->type; type.enum_type) {
+      const bool is_ordering = name != "<>" && (name.starts_with('<') || name.starts_with('>'));
+      for (ExpressionPointer* operand : {&left, &right}) {
+        if ((*operand)->type == kUnknown || is_ordering) {
+          *operand = convert_type(*operand, type, CastContext::kImplicit, "operand");
+          *operand = is_ordering ? get_sort_value(*operand) : *operand;
+        }
+      }
+    }
+    if (find_common_type(left->type, right->type) == SqlType(kInterval)) {
+      left = make_scalar_call("$interval_length", {convert_operand(std::move(left), kInterval)});
+      right = make_scalar_call("$interval_length", {convert_operand(std::move(right), kInterval)});
+    }
     const SqlType type = choose_operand_type(name, left->type, right->type);
     return make_operator(
         *opcode, kBool,
@@ -92,6 +106,12 @@ ExpressionPointer TypeRules::apply_binary_operator(std::string_view name, Expres
   }
   if (const auto function = find_operator(kBitwiseOperators, name)) {
     return apply_bitwise_operator(*function, name, std::move(left), std::move(right));
+  }
+  if (name.ends_with("~~") || name.ends_with("~~*")) {
+    return apply_like(name, left, std::move(right));
+  }
+  if (name == "~" || name == "~*" || name == "!~" || name == "!~*") {
+    return apply_like(name, left, std::move(right));
   }
   if (name != "||") {
     throw_unsupported(fmt::format("the operator {}", name));
@@ -105,7 +125,7 @@ ExpressionPointer TypeRules::apply_arithmetic(Opcode opcode, std::string_view na
     throw SqlError(sqlstate::kAmbiguousFunction, "operator is not unique: unknown {} unknown",
                    name);
   }
-  for (const SqlType type : {left->type, right->type}) {
+  for (const SqlType& type : {left->type, right->type}) {
     if (type.get_category() == TypeCategory::kTime || type == kInterval) {
       return apply_time_arithmetic(opcode, name, std::move(left), std::move(right));
     }
@@ -136,6 +156,16 @@ ExpressionPointer TypeRules::apply_time_arithmetic(Opcode opcode, std::string_vi
   const SqlType other = right->type;
   if (opcode == Opcode::kMultiply && left->type == kInterval) {
     return multiply_interval(std::move(left), convert_operand(std::move(right), kFloat8));
+  }
+  if (opcode == Opcode::kDivide && left->type == kInterval && other != kInterval) {
+    return make_scalar_call("$divide_interval",
+                            {std::move(left), convert_operand(std::move(right), kFloat8)});
+  }
+  if (find_common_type(left->type, other) == SqlType(kInterval) &&
+      (opcode == Opcode::kAdd || opcode == Opcode::kSubtract)) {
+    return make_function(SqlFunction::kAddIntervals, kInterval,
+                         {convert_operand(std::move(left), kInterval),
+                          apply_sign(name, convert_operand(std::move(right), kInterval))});
   }
   if (!is_time(left) || (opcode != Opcode::kAdd && opcode != Opcode::kSubtract)) {
     throw_unsupported_operator(name, left->type, other);
@@ -200,7 +230,46 @@ ExpressionPointer TypeRules::apply_bitwise_operator(SqlFunction function, std::s
                         convert_operand(std::move(right), is_shift ? kInt4 : type)});
 }
 
+// `name` is ~~ for LIKE or ~ for a regular expression, after ! for NOT and before * to ignore case.
+ExpressionPointer TypeRules::apply_like(std::string_view name, const ExpressionPointer& text,
+                                        ExpressionPointer pattern) {
+  if (choose_operand_type(name, text->type, pattern->type).get_category() !=
+      TypeCategory::kString) {
+    throw_undefined_operator(name, text->type, pattern->type);
+  }
+  // The padding of char is significant here.
+  ExpressionList operands = {relabel_type(pad_text(resolve_unknown(text)), kText),
+                             convert_operand(std::move(pattern), kText)};
+  const bool is_like = name.find("~~") != std::string_view::npos;
+  if (name.ends_with('*') && !is_like) {
+    operands.push_back(make_literal("i", kText));
+  } else if (name.ends_with('*')) {
+    for (ExpressionPointer& operand : operands) {
+      operand = make_function(SqlFunction::kToLowerCase, kText, {operand});
+    }
+  }
+  ExpressionPointer match = is_like ? make_operator(Opcode::kLike, kBool, std::move(operands))
+                                    : make_scalar_call("regexp_like", std::move(operands));
+  return name.starts_with('!') ? make_operator(Opcode::kNot, kBool, {std::move(match)}) : match;
+}
+
+ExpressionPointer TypeRules::concatenate_arrays(ExpressionPointer left, ExpressionPointer right) {
+  const SqlType element_type = choose_operand_type("||", left->type.id, right->type.id);
+  ExpressionList arrays = {std::move(left), std::move(right)};
+  for (ExpressionPointer& array : arrays) {
+    array = array->type.is_array || array->type == kUnknown
+                ? convert_operand(array, {element_type.id, true})
+                : make_function(SqlFunction::kMakeArray, {element_type.id, true},
+                                {convert_operand(array, element_type)});
+  }
+  return relabel_type(make_scalar_call("$concatenate_arrays", std::move(arrays)),
+                      {element_type.id, true});
+}
+
 ExpressionPointer TypeRules::apply_concatenation(ExpressionPointer left, ExpressionPointer right) {
+  if (left->type.is_array || right->type.is_array) {
+    return concatenate_arrays(std::move(left), std::move(right));
+  }
   const auto is_string = [](SqlType type) {
     return type == kUnknown || type.get_category() == TypeCategory::kString;
   };
@@ -219,8 +288,9 @@ ExpressionPointer TypeRules::apply_sign(std::string_view name, ExpressionPointer
   if (name != "-" && name != "+") {
     throw_unsupported(fmt::format("the operator {}", name));
   }
-  if (type == kInterval && name == "-") {
-    return multiply_interval(std::move(operand), make_literal(-1.0, kFloat8));
+  if (type == kInterval) {
+    return name == "+" ? operand
+                       : multiply_interval(std::move(operand), make_literal(-1.0, kFloat8));
   }
   if (type.get_category() != TypeCategory::kNumber) {
     throw SqlError(type == kUnknown ? sqlstate::kAmbiguousFunction : sqlstate::kUndefinedFunction,

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "engine/program/column_type.h"
+#include "gateway/expression/row_function.h"
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/memory_growth.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
@@ -18,13 +20,23 @@ constexpr std::size_t kMaxDepth = 1000;
 // The levels that the planner may add above an expression that it pushes down.
 constexpr std::size_t kReservedDepth = 24;
 
-ExpressionPointer finish_node(SqlExpression node) {
+bool is_same_row_function(const RowFunction* left, const RowFunction* right) {
+  return left == right ||
+         (left != nullptr && right != nullptr && left->routine && left->routine == right->routine);
+}
+
+}  // namespace
+
+ExpressionPointer make_node(SqlExpression node) {
   check_memory_growth();
+  node.is_volatile = node.has_volatile_root();
+  node.has_call = node.row_function != nullptr;
   for (const ExpressionPointer& operand : node.operands) {
     node.sources |= operand->sources;
     node.function_sources |=
         node.kind == Kind::kFunction ? operand->sources : operand->function_sources;
     node.is_volatile |= operand->is_volatile;
+    node.has_call |= operand->has_call;
     node.node_count += operand->node_count;
     node.depth = std::max(node.depth, operand->depth + 1);
     if (node.node_count > kMaxNodeCount || node.depth > kMaxDepth) {
@@ -35,7 +47,18 @@ ExpressionPointer finish_node(SqlExpression node) {
   return std::make_shared<const SqlExpression>(std::move(node));
 }
 
-}  // namespace
+bool SqlExpression::has_volatile_root() const {
+  if (kind != Kind::kFunction) {
+    return is_operator(Opcode::kRandomId);
+  }
+  const auto session_function = static_cast<SessionFunction>(index);
+  return function == SqlFunction::kNextValue ||
+         (function == SqlFunction::kSessionCall &&
+          (session_function == SessionFunction::kSleep ||
+           session_function == SessionFunction::kOutcome)) ||
+         (function == SqlFunction::kScalar && get_scalar_function(index).is_volatile) ||
+         (function == SqlFunction::kCall && row_function->is_volatile);
+}
 
 bool SqlExpression::is_pushable(SourceSet source) const {
   return (function_sources & source) == 0 && !is_volatile &&
@@ -43,47 +66,73 @@ bool SqlExpression::is_pushable(SourceSet source) const {
 }
 
 ExpressionPointer make_literal(Value value, SqlType type) {
-  return finish_node({.type = type, .value = std::move(value)});
+  return make_node({.type = type, .value = std::move(value)});
 }
 
 ExpressionPointer make_parameter(std::uint32_t index, SqlType type) {
-  return finish_node({.kind = Kind::kParameter, .type = type, .index = index});
+  return make_node({.kind = Kind::kParameter, .type = type, .index = index});
 }
 
 ExpressionPointer make_column(SourceSet source, std::size_t row_index, SqlType type,
                               std::string_view name) {
-  return finish_node({.kind = Kind::kColumn,
-                      .type = type,
-                      .index = static_cast<std::uint32_t>(row_index),
-                      .value = name,
-                      .sources = source});
+  return make_node({.kind = Kind::kColumn,
+                    .type = type,
+                    .index = static_cast<std::uint32_t>(row_index),
+                    .value = name,
+                    .sources = source});
 }
 
 ExpressionPointer make_operator(Opcode opcode, SqlType type, ExpressionList operands) {
-  return finish_node({.kind = Kind::kOperator,
-                      .type = type,
-                      .opcode = opcode,
-                      .operands = std::move(operands),
-                      .is_volatile = opcode == Opcode::kRandomId});
+  return make_node(
+      {.kind = Kind::kOperator, .type = type, .opcode = opcode, .operands = std::move(operands)});
 }
 
 ExpressionPointer make_function(SqlFunction function, SqlType type, ExpressionList operands) {
-  return finish_node({.kind = Kind::kFunction,
-                      .type = type,
-                      .function = function,
-                      .computed_type = type,
-                      .operands = std::move(operands),
-                      .is_volatile = function == SqlFunction::kNextValue});
+  return make_node({.kind = Kind::kFunction,
+                    .type = type,
+                    .function = function,
+                    .computed_type = type,
+                    .operands = std::move(operands)});
 }
 
 ExpressionPointer make_session_call(SessionFunction function, SqlType type,
                                     ExpressionList operands) {
-  return finish_node({.kind = Kind::kFunction,
-                      .type = type,
-                      .index = static_cast<std::uint32_t>(function),
-                      .operands = std::move(operands),
-                      .is_volatile = function == SessionFunction::kSleep ||
-                                     function == SessionFunction::kOutcome});
+  return make_node({.kind = Kind::kFunction,
+                    .type = type,
+                    .index = static_cast<std::uint32_t>(function),
+                    .operands = std::move(operands)});
+}
+
+ExpressionPointer make_call(std::shared_ptr<const RowFunction> function, CallMode mode,
+                            ExpressionList arguments) {
+  const SqlType type = mode == CallMode::kExists  ? SqlTypeId::kBool
+                       : mode == CallMode::kArray ? SqlType(function->columns[0].type.id, true)
+                                                  : function->columns[0].type;
+  return make_node({.kind = Kind::kFunction,
+                    .type = type,
+                    .function = SqlFunction::kCall,
+                    .computed_type = type,
+                    .index = static_cast<std::uint32_t>(mode),
+                    .operands = std::move(arguments),
+                    .row_function = std::move(function)});
+}
+
+ExpressionPointer replace_operands(const SqlExpression& node, ExpressionList operands) {
+  return make_node({node.kind, node.type, node.opcode, node.function, node.computed_type,
+                    node.index, node.value, std::move(operands), node.row_function});
+}
+
+ExpressionPointer make_field(const ExpressionPointer& record, std::size_t index) {
+  const SqlType type = record->type.row_type->fields[index].type;
+  if (record->is_function(SqlFunction::kMakeRecord)) {
+    return relabel_type(record->operands[index], type);
+  }
+  if (record->kind == Kind::kLiteral && record->value.is_null()) {
+    return make_literal({}, type);
+  }
+  return make_function(
+      SqlFunction::kGetElement, type,
+      {record, make_literal(static_cast<std::int64_t>(index + 1), SqlTypeId::kInt4)});
 }
 
 ExpressionPointer make_cast(ExpressionPointer value, SqlType type) {
@@ -93,7 +142,7 @@ ExpressionPointer make_cast(ExpressionPointer value, SqlType type) {
 }
 
 ExpressionPointer relabel_type(const ExpressionPointer& value, SqlType type) {
-  if (value->type == type) {
+  if (value->type == type && value->type.enum_type == type.enum_type) {
     return value;
   }
   auto copy = std::make_shared<SqlExpression>(*value);
@@ -137,6 +186,7 @@ bool is_same_expression(const SqlExpression& left, const SqlExpression& right) {
          left.function == right.function && left.index == right.index &&
          left.node_count == right.node_count && left.value.get_view() == right.value.get_view() &&
          left.computed_type == right.computed_type &&
+         is_same_row_function(left.row_function.get(), right.row_function.get()) &&
          std::ranges::equal(
              left.operands, right.operands, [&](const auto& first, const auto& second) {
                return (left.kind != Kind::kFunction || first->type.id == second->type.id) &&

@@ -26,6 +26,8 @@ enum class SessionFunction : std::uint8_t {
   kOutcome,
   kLastCommitEpoch,
   kDurableEpoch,
+  kProtectedEpoch,
+  kWaitUntilProtected,
   kEpochStatus,
 };
 
@@ -54,11 +56,27 @@ enum class SqlFunction : std::uint8_t {
   kFromEpochSeconds,
   kMakeArray,  // Accepts nulls.
   kCastArray,
+  kMakeRecord,  // Accepts nulls.
+  kGetElement,  // Of an array or a record, by a position from 1. Null if there is none.
+  kOutputText,  // Unlike a cast to text, it is what a client would receive.
+  kAddIntervals,
+  kScalar,        // The index of the node is that of a ScalarFunction.
   kListIntegers,  // From the first argument to the second. Throws 54000 if they are many.
   // These need the state of the evaluator.
   kIsElement,  // `value = ANY (array)`.
   kNextValue,  // The arguments name a table and its column.
+  kArgument,   // In a subquery, a value of an outer query: the operand of its kCall at this index.
+  kCall,       // Of the node's RowFunction. Its index is a CallMode. Accepts nulls.
 };
+
+// What a SqlFunction::kCall makes of its rows.
+enum class CallMode : std::uint8_t {
+  kValue,  // The first column of the only row, or null.
+  kExists,
+  kArray,  // The first column of all rows.
+};
+
+struct RowFunction;
 
 // A bit for each table of a query, and for the values that its execution computes.
 using SourceSet = std::uint64_t;
@@ -82,6 +100,12 @@ struct SqlExpression {
   }
   // Returns true if it has the same value throughout one execution of its statement.
   [[nodiscard]] bool is_constant() const { return sources == 0 && !is_volatile; }
+  // Returns true if the node itself is volatile, whatever its operands are.
+  [[nodiscard]] bool has_volatile_root() const;
+  // Returns the same address for all uses of one call.
+  [[nodiscard]] const void* get_identity() const {
+    return row_function ? static_cast<const void*>(row_function.get()) : this;
+  }
   // Returns true if the cluster can evaluate it for the rows of `source`.
   [[nodiscard]] bool is_pushable(SourceSet source) const;
 
@@ -93,10 +117,12 @@ struct SqlExpression {
   std::uint32_t index = 0;  // Of a parameter, or of a column in the row of the query.
   Value value;              // A literal, or the name of a column.
   ExpressionList operands;
+  std::shared_ptr<const RowFunction> row_function{};
 
   SourceSet sources = 0;           // Of its columns.
   SourceSet function_sources = 0;  // Of the columns in arguments of functions.
   bool is_volatile = false;        // Each evaluation has an effect or a new value.
+  bool has_call = false;           // It contains a SqlFunction::kCall.
   std::uint32_t node_count = 1;    // A shared subtree counts once for each use.
   std::uint32_t depth = 1;
 };
@@ -110,6 +136,14 @@ ExpressionPointer make_operator(Opcode opcode, SqlType type, ExpressionList oper
 ExpressionPointer make_function(SqlFunction function, SqlType type, ExpressionList operands);
 ExpressionPointer make_session_call(SessionFunction function, SqlType type,
                                     ExpressionList operands);
+// `node` has no derived fields yet, such as `sources`.
+ExpressionPointer make_node(SqlExpression node);
+ExpressionPointer make_call(std::shared_ptr<const RowFunction> function, CallMode mode,
+                            ExpressionList arguments);
+// Returns a copy of `node` with other operands.
+ExpressionPointer replace_operands(const SqlExpression& node, ExpressionList operands);
+// `index` counts from 0. Precondition: `record` has a RowType.
+ExpressionPointer make_field(const ExpressionPointer& record, std::size_t index);
 // The cluster's conversion, which checks the range and applies the modifier of `type`.
 ExpressionPointer make_cast(ExpressionPointer value, SqlType type);
 // For two types with the same representation.

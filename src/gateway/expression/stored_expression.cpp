@@ -1,20 +1,17 @@
 #include "gateway/expression/stored_expression.h"
 
-#include <absl/strings/escaping.h>
-
 #include "engine/program/codecs.h"
 #include "engine/program/opcode_table.h"
 #include "engine/program/table.h"
 #include "engine/program/time_zone_marker.h"
-#include "gateway/expression/expression_evaluator.h"
+#include "gateway/catalog/column_annotations.h"
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/datetime.h"
 #include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
 namespace {
-
-constexpr std::string_view kDefaultAnnotationPrefix = "sql_default:";
 
 class DefinitionContext final : public SessionContext {
  public:
@@ -55,6 +52,11 @@ bool depends_on_session(const SqlExpression& call) {
   if (call.is_function(SqlFunction::kFormatText)) {
     return call.operands[0]->type.id == SqlTypeId::kTimestampTz ||
            call.operands[0]->type == SqlTypeId::kBytea;
+  }
+  if (call.is_function(SqlFunction::kScalar)) {
+    return std::ranges::any_of(call.operands, [](const ExpressionPointer& operand) {
+      return operand->type.id == SqlTypeId::kTimestampTz || operand->type.id == SqlTypeId::kBytea;
+    });
   }
   return is_zone_conversion(call);
 }
@@ -98,6 +100,9 @@ void append_nodes(const SqlExpression& expression, std::string_view subject,
   } else if (expression.kind == SqlExpression::Kind::kColumn) {
     nodes.push_back({Opcode::kColumn, 0, expression.value});
   } else if (expression.kind == SqlExpression::Kind::kOperator) {
+    if (!is_storable_opcode(expression.opcode)) {
+      throw_unsupported(fmt::format("in {}, LIKE, left, right, substr or starts_with", subject));
+    }
     for (const ExpressionPointer& operand : expression.operands) {
       append_nodes(*operand, subject, nodes);
     }
@@ -127,19 +132,13 @@ void move_default_to_annotation(ColumnSchema& column, const FormatContext& time)
   DefinitionContext session(time);
   column.default_value = ExpressionEvaluator(session, {})
                              .evaluate_expression(*import_expression(expression, import_leaf));
-  column.annotation = fmt::format("{}{}", kDefaultAnnotationPrefix,
-                                  absl::Base64Escape(encode_to_string(expression)));
+  add_encoded_annotation(column, "default", expression);
 }
 
 Expression get_computed_default(const ColumnSchema& column) {
-  if (std::string encoded;
-      column.annotation.starts_with(kDefaultAnnotationPrefix) &&
-      absl::Base64Unescape(column.annotation.substr(kDefaultAnnotationPrefix.size()), &encoded)) {
-    // The cluster does not validate annotations.
-    if (const std::optional<Expression> expression = decode<Expression>(encoded);
-        expression &&
-        ExpressionPool().add_expression(*expression, {}, ExpressionScope::kDefault).is_ok()) {
-      return *expression;
+  for (const Expression& expression : list_encoded_annotations<Expression>(column, "default")) {
+    if (ExpressionPool().add_expression(expression, {}, ExpressionScope::kDefault).is_ok()) {
+      return expression;
     }
   }
   return column.computed_default;

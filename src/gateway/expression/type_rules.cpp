@@ -1,5 +1,8 @@
 #include "gateway/expression/type_rules.h"
 
+#include <map>
+
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 
@@ -14,7 +17,7 @@ ExpressionPointer trim_spaces(ExpressionPointer value) {
 
 ExpressionPointer format_text(ExpressionPointer value) {
   const bool has_same_format =
-      value->type.is_integer() || value->type.id == kNumeric || value->type == kBool;
+      value->type.is_integer() || value->type.strip_modifier() == kNumeric || value->type == kBool;
   return has_same_format ? make_operator(Opcode::kToText, kText, {std::move(value)})
                          : make_function(SqlFunction::kFormatText, kText, {std::move(value)});
 }
@@ -30,13 +33,54 @@ ExpressionPointer convert_number(ExpressionPointer value, SqlType target) {
   return make_cast(std::move(value), target);
 }
 
-ExpressionPointer pad_branch(const ExpressionPointer& value) {
-  return value->type.id == kChar && value->type.precision
-             ? make_function(SqlFunction::kPadSpaces, kChar, {value})
-             : restore_padding(value);
+bool has_implicit_cast(const SqlType& source, const SqlType& target) {
+  if (source.row_type && target.row_type) {
+    return source == target || (source.row_type->name == "record" &&
+                                source.row_type->fields.size() == target.row_type->fields.size());
+  }
+  const TypeCategory category = source.get_info().category;
+  return source == kUnknown ||
+         (source.is_array == target.is_array && category == target.get_info().category &&
+          category != TypeCategory::kRecord &&
+          (source.id == target.id || (source.id < target.id && category != TypeCategory::kJson) ||
+           category == TypeCategory::kString));
+}
+
+// Returns the counts of exact matches, of texts for unknown values, and of preferred types.
+std::array<int, 3> rank_overload(const std::vector<SqlType>& types,
+                                 const ExpressionList& arguments) {
+  std::array<int, 3> rank{};
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    const SqlType& type = types[index];
+    const bool is_exact = arguments[index]->type.strip_modifier() == type;
+    rank[0] += is_exact ? 1 : 0;
+    rank[1] +=
+        arguments[index]->type == kUnknown && type.get_category() == TypeCategory::kString ? 1 : 0;
+    rank[2] += !is_exact && (type == kText || type == kFloat8 || type == kTimestampTz) ? 1 : 0;
+  }
+  return rank;
 }
 
 }  // namespace
+
+std::optional<std::size_t> TypeRules::choose_overload(
+    std::string_view name, std::span<const std::vector<SqlType>> candidates,
+    const ExpressionList& arguments) {
+  std::multimap<std::array<int, 3>, std::size_t, std::greater<>> matches;
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    if (std::ranges::equal(arguments, candidates[index], has_implicit_cast, &SqlExpression::type)) {
+      matches.emplace(rank_overload(candidates[index], arguments), index);
+    }
+  }
+  if (matches.empty()) {
+    return std::nullopt;
+  }
+  if (matches.count(matches.begin()->first) > 1) {
+    throw SqlError(sqlstate::kAmbiguousFunction, "function {} is not unique for its arguments",
+                   name);
+  }
+  return matches.begin()->second;
+}
 
 std::optional<SqlType> TypeRules::find_common_type(SqlType left, SqlType right) {
   if (left == kUnknown || right == kUnknown) {
@@ -45,6 +89,9 @@ std::optional<SqlType> TypeRules::find_common_type(SqlType left, SqlType right) 
   if (left.get_category() != right.get_category() ||
       left.get_info().category != right.get_info().category) {
     return std::nullopt;
+  }
+  if (left.id == kRecord) {
+    return left.row_type ? left : right;
   }
   return left == right ? left : SqlType(std::max(left.id, right.id), left.is_array);
 }
@@ -59,12 +106,15 @@ std::optional<SqlType> TypeRules::find_list_type(SqlType earlier, SqlType next) 
 
 ExpressionPointer TypeRules::convert_type(ExpressionPointer value, SqlType target,
                                           CastContext context, std::string_view subject) {
+  if (target.enum_type) {
+    return convert_to_enum(std::move(value), target, context, subject);
+  }
   if (value->type == kUnknown) {
     value = assign_type(value, target.strip_modifier());
   }
   const SqlType source = value->type;
   if (source == target) {
-    return value;
+    return source.enum_type ? relabel_type(value, target) : value;
   }
   if (source.strip_modifier() != target.strip_modifier()) {
     value = convert_base_type(std::move(value), target.strip_modifier(), context);
@@ -88,14 +138,56 @@ ExpressionPointer TypeRules::convert_type(ExpressionPointer value, SqlType targe
                                                  : relabel_type(value, target);
 }
 
+// The cluster cannot evaluate $check_label, so a column has a CHECK for the values of others.
+ExpressionPointer TypeRules::convert_to_enum(ExpressionPointer value, const SqlType& target,
+                                             CastContext context, std::string_view subject) {
+  if (value->type.enum_type && value->type.enum_type->name == target.enum_type->name) {
+    return value;
+  }
+  const bool is_checked = context == CastContext::kExplicit || value->type == kUnknown;
+  value = convert_type(std::move(value), kText, context, subject);
+  if (value->kind != SqlExpression::Kind::kLiteral) {
+    value =
+        is_checked ? make_scalar_call("$check_label", {value, make_literal("", target)}) : value;
+  } else if (!value->value.is_null()) {
+    target.enum_type->check_label(value->value.get_string());
+  }
+  return relabel_type(value, target);
+}
+
+ExpressionPointer get_sort_value(const ExpressionPointer& value) {
+  if (!value->type.enum_type) {
+    return value;
+  }
+  ExpressionList positions = {make_literal({}, kInt4)};
+  for (const std::string& label : value->type.enum_type->labels) {
+    positions.push_back(
+        make_operator(Opcode::kIfElse, kInt4,
+                      {make_operator(Opcode::kEqual, kBool, {value, make_literal(label, kText)}),
+                       make_literal(std::ssize(positions), kInt4), positions[0]}));
+  }
+  return reduce_operands(Opcode::kCoalesce, kInt4, positions);
+}
+
 ExpressionPointer TypeRules::convert_base_type(ExpressionPointer value, SqlType target,
                                                CastContext context) {
   const SqlType source = value->type.strip_modifier();
   const TypeCategory category = target.get_category();
   const bool is_explicit = context == CastContext::kExplicit;
+  if (category == TypeCategory::kRecord) {
+    return convert_record(value, target, context);
+  }
+  const bool is_json_scalar =
+      source == kJsonb && is_explicit && (category == TypeCategory::kNumber || target == kBool);
+  if (source.get_category() == TypeCategory::kJson &&
+      (category == TypeCategory::kJson || is_json_scalar)) {
+    const SqlType parsed_type = category == TypeCategory::kNumber ? kNumeric : target;
+    return convert_type(make_function(SqlFunction::kParseText, parsed_type, {std::move(value)}),
+                        target, context, "");
+  }
   if (source.get_category() == category && find_common_type(source, target)) {
     if (category == TypeCategory::kArray) {
-      if (target.get_info().category == TypeCategory::kTime) {
+      if (target.id >= kDate) {
         throw_unsupported(
             fmt::format("a cast from {} to {}", to_string(source), to_string(target)));
       }
@@ -106,9 +198,6 @@ ExpressionPointer TypeRules::convert_base_type(ExpressionPointer value, SqlType 
                                              : value;
   }
   if (category == TypeCategory::kString && context != CastContext::kImplicit) {
-    if (!source.is_storable()) {
-      throw_unsupported(fmt::format("a cast from {} to {}", to_string(source), to_string(target)));
-    }
     return format_text(std::move(value));
   }
   if (is_explicit && source.get_category() == TypeCategory::kString) {
@@ -120,7 +209,43 @@ ExpressionPointer TypeRules::convert_base_type(ExpressionPointer value, SqlType 
   if (is_explicit && source == kInt4 && target == kBool) {
     return make_operator(Opcode::kNotEqual, target, {std::move(value), make_literal(0, kInt4)});
   }
+  if (context == CastContext::kVariable) {
+    return make_function(SqlFunction::kParseText, target,
+                         {make_function(SqlFunction::kOutputText, kText, {std::move(value)})});
+  }
   return nullptr;
+}
+
+ExpressionPointer TypeRules::convert_record(const ExpressionPointer& value, const SqlType& target,
+                                            CastContext context) {
+  const std::shared_ptr<const RowType>& source = value->type.row_type;
+  // A record variable without a structure is null.
+  if (value->type == kRecord ||
+      (value->kind == SqlExpression::Kind::kLiteral && value->value.is_null())) {
+    return make_literal({}, target);
+  }
+  if (value->type.get_category() == TypeCategory::kString && context >= CastContext::kVariable) {
+    return make_function(SqlFunction::kParseText, target, {value});
+  }
+  if (!source || !target.row_type || source->fields.size() != target.row_type->fields.size()) {
+    return nullptr;
+  }
+  const bool is_constructor = value->is_function(SqlFunction::kMakeRecord);
+  ExpressionList fields;
+  for (const OutputColumn& field : target.row_type->fields) {
+    ExpressionPointer field_value = make_field(value, fields.size());
+    // The constructor has made text of a quoted literal.
+    if (field_value->kind == SqlExpression::Kind::kLiteral && field_value->type == kText) {
+      field_value = relabel_type(field_value, kUnknown);
+    }
+    fields.push_back(convert_type(field_value, field.type,
+                                  std::max(context, CastContext::kAssignment), field.name));
+  }
+  ExpressionPointer record = make_function(SqlFunction::kMakeRecord, target, std::move(fields));
+  return is_constructor ? record
+                        : make_operator(Opcode::kIfElse, target,
+                                        {make_operator(Opcode::kIsNull, kBool, {value}),
+                                         make_literal({}, target), record});
 }
 
 // A date is a local time.
@@ -154,6 +279,10 @@ ExpressionPointer TypeRules::assign_type(const ExpressionPointer& value, SqlType
   if (value->value.is_null()) {
     return make_literal({}, target);
   }
+  // Each of the words now, today, tomorrow and yesterday has one of these letters.
+  context_.has_current_time_literal |=
+      target.get_info().category == TypeCategory::kTime &&
+      value->value.get_string().find_first_of("wWdD") != std::string_view::npos;
   ExpressionPointer literal =
       make_literal(parse_text_value(target, value->value.get_string(), context_.time), target);
   return target.id != kChar ? literal
@@ -163,6 +292,9 @@ ExpressionPointer TypeRules::assign_type(const ExpressionPointer& value, SqlType
 
 ExpressionPointer TypeRules::reference_parameter(std::uint32_t index) const {
   const SqlType type = context_.parameter_types[index];
+  if (context_.used_parameters != nullptr) {
+    context_.used_parameters->insert(index);
+  }
   ExpressionPointer value = make_parameter(index, type);
   return type.id != kChar ? value
          : type.is_array  ? make_function(SqlFunction::kCastArray, type, {std::move(value)})
@@ -190,22 +322,28 @@ SqlType TypeRules::unify_types(std::span<ExpressionPointer> values, std::string_
   return type;
 }
 
+ExpressionPointer pad_text(const ExpressionPointer& value) {
+  return value->type.id == kChar && value->type.precision
+             ? make_function(SqlFunction::kPadSpaces, kChar, {value})
+             : restore_padding(value);
+}
+
 ExpressionPointer restore_padding(const ExpressionPointer& value) {
   if (value->type != kChar || value->kind != SqlExpression::Kind::kOperator) {
     return value;
   }
   const ExpressionList& operands = value->operands;
   if (value->opcode == Opcode::kTrimSpaces) {
-    return relabel_type(pad_branch(operands[0]), kChar);
+    return relabel_type(pad_text(operands[0]), kChar);
   }
   if (value->opcode == Opcode::kIfElse) {
     return make_operator(Opcode::kIfElse, kChar,
-                         {operands[0], pad_branch(operands[1]), pad_branch(operands[2])});
+                         {operands[0], pad_text(operands[1]), pad_text(operands[2])});
   }
   // COALESCE, LEAST and GREATEST choose their first operand if it equals the result.
   return make_operator(Opcode::kIfElse, kChar,
                        {make_operator(Opcode::kEqual, kBool, {value, operands[0]}),
-                        pad_branch(operands[0]), pad_branch(operands[1])});
+                        pad_text(operands[0]), pad_text(operands[1])});
 }
 
 }  // namespace tessdb::gateway

@@ -2,12 +2,20 @@
 
 // PostgreSQL's type rules: conversions, common types and operators. Errors throw SqlError.
 
+#include <set>
+
 #include "gateway/expression/sql_expression.h"
+#include "gateway/expression/variable_names.h"
 #include "gateway/types/time_zone.h"
 
 namespace tessdb::gateway {
 
-enum class CastContext : std::uint8_t { kImplicit, kAssignment, kExplicit };
+enum class CastContext : std::uint8_t {
+  kImplicit,
+  kAssignment,
+  kVariable,  // Of PL/pgSQL: without an assignment cast, the value is converted through its text.
+  kExplicit,
+};
 
 // What the translation of one statement depends on and infers.
 struct TranslationContext {
@@ -16,6 +24,11 @@ struct TranslationContext {
   bool assumes_utc = true;
   // The types of $1, $2 and so on. Translation infers those that are kUnknown.
   std::vector<SqlType> parameter_types{};
+  // For a statement of a routine.
+  const VariableNames* variables = nullptr;
+  VariableNames::Scope variable_scope = 0;
+  std::set<std::uint32_t>* used_parameters = nullptr;  // Receives their indexes.
+  bool has_current_time_literal = false;               // Such as 'now' or 'today'.
 };
 
 // The members are defined in type_rules.cpp and operator_rules.cpp.
@@ -37,22 +50,31 @@ class TypeRules {
   static ExpressionPointer apply_sign(std::string_view name, ExpressionPointer operand);
   // Returns `value = ANY (array)`.
   ExpressionPointer test_membership(ExpressionPointer value, ExpressionPointer array);
+  [[nodiscard]] ExpressionPointer reference_parameter(std::uint32_t index) const;
 
  protected:
+  // Returns the index of the list of parameter types that fits `arguments` best, if one does.
+  // Throws 42725 if several fit equally.
+  static std::optional<std::size_t> choose_overload(
+      std::string_view name, std::span<const std::vector<SqlType>> candidates,
+      const ExpressionList& arguments);
   // Returns std::nullopt if the categories differ.
   static std::optional<SqlType> find_common_type(SqlType left, SqlType right);
   // Likewise for a list, such as that of IN or COALESCE, whose earlier items have the type
   // `earlier`.
   static std::optional<SqlType> find_list_type(SqlType earlier, SqlType next);
-  ExpressionPointer reference_parameter(std::uint32_t index) const;
   ExpressionPointer convert_time_zone(ExpressionPointer value, SqlType target) const;
 
   TranslationContext& context_;
 
  private:
   ExpressionPointer assign_type(const ExpressionPointer& value, SqlType target);
+  ExpressionPointer convert_to_enum(ExpressionPointer value, const SqlType& target,
+                                    CastContext context, std::string_view subject);
   // Returns null if `context` allows no such conversion.
   ExpressionPointer convert_base_type(ExpressionPointer value, SqlType target, CastContext context);
+  ExpressionPointer convert_record(const ExpressionPointer& value, const SqlType& target,
+                                   CastContext context);
   ExpressionPointer convert_time(ExpressionPointer value, SqlType target) const;
   ExpressionPointer convert_operand(ExpressionPointer value, SqlType type);
   static SqlType choose_operand_type(std::string_view name, SqlType left, SqlType right);
@@ -63,11 +85,18 @@ class TypeRules {
   ExpressionPointer shift_time(Opcode opcode, ExpressionPointer time, ExpressionPointer interval);
   ExpressionPointer apply_bitwise_operator(SqlFunction function, std::string_view name,
                                            ExpressionPointer left, ExpressionPointer right);
+  ExpressionPointer apply_like(std::string_view name, const ExpressionPointer& text,
+                               ExpressionPointer pattern);
+  ExpressionPointer concatenate_arrays(ExpressionPointer left, ExpressionPointer right);
   ExpressionPointer apply_concatenation(ExpressionPointer left, ExpressionPointer right);
 };
 
+// Returns the position of the label for an enum, and otherwise `value`.
+ExpressionPointer get_sort_value(const ExpressionPointer& value);
 // Values of type char are computed without trailing spaces. Returns the expression that has those
 // which PostgreSQL outputs, if the type of `value` does not tell their number.
 ExpressionPointer restore_padding(const ExpressionPointer& value);
+// Returns the expression that has them in either case.
+ExpressionPointer pad_text(const ExpressionPointer& value);
 
 }  // namespace tessdb::gateway

@@ -12,6 +12,7 @@
 #include "gateway/parser/sql_tokens.h"
 #include "gateway/parser/statement_depth.h"
 #include "gateway/sql_error.h"
+#include "gateway/stack_space.h"
 #include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
@@ -36,14 +37,22 @@ constexpr std::pair<std::string_view, std::string_view> kConstructNames[] = {
     {"A_Indirection", "a subscript or field selection"},
     {"CollateClause", "COLLATE"},
     {"MultiAssignRef", "assignment of a column list"},
-    {"RangeFunction", "a function in FROM"},
-    {"RangeSubselect", "a subquery"},
-    {"RowExpr", "a row constructor"},
-    {"SubLink", "a subquery"},
+    {"AlterFunctionStmt", "ALTER FUNCTION"},
+    {"AlterOwnerStmt", "ALTER ... OWNER"},
+    {"AlterSeqStmt", "ALTER SEQUENCE"},
+    {"CreateEnumStmt", "CREATE TYPE ... AS ENUM"},
+    {"CreateSeqStmt", "CREATE SEQUENCE"},
+    {"CreateTrigStmt", "CREATE TRIGGER"},
+    {"CurrentOfExpr", "WHERE CURRENT OF"},
+    {"LockStmt", "LOCK TABLE"},
+    {"NamedArgExpr", "a named argument of this function"},
+    {"VariableSetStmt", "SET"},
+    {"intoClause", "SELECT INTO a table"},
+    {"opclass", "an operator class"},
+    {"recursive", "WITH RECURSIVE"},
     {"ViewStmt", "CREATE VIEW"},
     {"agg_filter", "FILTER"},
     {"agg_order", "ORDER BY in an aggregate"},
-    {"all", "UNION, INTERSECT or EXCEPT"},
     {"arrayBounds", "an array"},
     {"collClause", "COLLATE"},
     {"aliascolnames", "a column alias list"},
@@ -51,11 +60,9 @@ constexpr std::pair<std::string_view, std::string_view> kConstructNames[] = {
     {"filename", "COPY with a server file or program"},
     {"indirection", "a subscript or field selection"},
     {"inhRelations", "INHERITS"},
-    {"larg", "UNION, INTERSECT or EXCEPT"},
     {"over", "a window function"},
     {"partspec", "PARTITION BY"},
-    {"sortClause", "ORDER BY"},
-    {"valuesLists", "VALUES as a query"}};
+    {"sortClause", "ORDER BY"}};
 
 // Without an entry above, turns a name such as "with_clause" or "TruncateStmt" into keywords.
 std::string get_construct_name(std::string_view identifier) {
@@ -235,6 +242,7 @@ ParseTree::ParseTree(std::string_view sql) : sql_(sql) {
   }
   check_text_encoding(sql);
   check_statement_depth(sql_);
+  check_stack_space(kParserStackSize);
   // libpg_query rejects a comment between the words of NOT IN, NULLS FIRST and WITH TIME ZONE.
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(blank_comments(sql_).c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
@@ -243,11 +251,17 @@ ParseTree::ParseTree(std::string_view sql) : sql_(sql) {
     error.position = result.error->cursorpos;
     throw std::move(error);
   }
-  const ParseNode root(
-      unpack_message(pg_query__parse_result__descriptor, result.parse_tree, arena_));
-  for (const ParseNode& statement : root.get_list("stmts")) {
+  root_ = ParseNode(unpack_message(pg_query__parse_result__descriptor, result.parse_tree, arena_));
+  for (const ParseNode& statement : root_.get_list("stmts")) {
     statements_.push_back(statement["stmt"]);
   }
+}
+
+std::string_view ParseTree::get_statement_sql(const ParseNode& statement) const {
+  const ParseNode extent =
+      root_.get_list("stmts").at(std::ranges::find(statements_, statement) - statements_.begin());
+  return get_sql().substr(extent.get_integer("stmt_location"),
+                          extent["stmt_len"] ? extent.get_integer("stmt_len") : sql_.size());
 }
 
 }  // namespace tessdb::gateway

@@ -18,6 +18,7 @@ class ParseNode {
   ParseNode() = default;
   explicit ParseNode(const ProtobufCMessage* message);
 
+  friend bool operator==(const ParseNode&, const ParseNode&) = default;
   explicit operator bool() const { return is_present_; }
   // Returns a name such as "SelectStmt"; empty for a field that is not a node.
   [[nodiscard]] std::string_view get_type() const { return type_; }
@@ -58,13 +59,17 @@ class ParseTree {
   ParseTree(const ParseTree&) = delete;
 
   static constexpr std::size_t kParserStackSize = 6 << 20;
+  static constexpr std::size_t kBytesPerSqlByte = 64;  // An estimate of its memory.
 
   [[nodiscard]] std::string_view get_sql() const { return sql_; }
   [[nodiscard]] const std::vector<ParseNode>& get_statements() const { return statements_; }
+  // `statement` is one of get_statements().
+  [[nodiscard]] std::string_view get_statement_sql(const ParseNode& statement) const;
 
  private:
   std::string sql_;
   std::pmr::monotonic_buffer_resource arena_;
+  ParseNode root_;
   std::vector<ParseNode> statements_;
 };
 

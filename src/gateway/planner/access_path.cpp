@@ -1,5 +1,6 @@
 #include "gateway/planner/access_path.h"
 
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/expression/stored_expression.h"
 
 namespace tessdb::gateway {
@@ -90,6 +91,25 @@ class PathFinder {
     return result;
   }
 
+  // `COLUMN = left(VALUE, length(COLUMN))` holds for exactly the prefixes of the value.
+  [[nodiscard]] std::optional<ColumnConstraint> analyze_prefix_test(
+      const SqlExpression& node) const {
+    for (std::size_t side = 0; side < 2 && node.is_operator(Opcode::kEqual); ++side) {
+      const ExpressionPointer& column = node.operands[side];
+      const SqlExpression& prefix = *node.operands[1 - side];
+      if (is_target_column(column) && prefix.is_operator(Opcode::kLeft) &&
+          is_known(prefix.operands[0]) &&
+          target_.table->columns[column->index - target_.offset].type.id != SqlTypeId::kChar &&
+          prefix.operands[1]->is_operator(Opcode::kLength) &&
+          is_same_expression(*prefix.operands[1]->operands[0], *column)) {
+        return ColumnConstraint{Relation::kOneOf,
+                                {static_cast<std::uint16_t>(column->index - target_.offset),
+                                 {make_scalar_call("$list_prefixes", {prefix.operands[0]})}}};
+      }
+    }
+    return std::nullopt;
+  }
+
   [[nodiscard]] std::optional<ColumnConstraint> analyze_comparison(
       const SqlExpression& node) const {
     const bool is_membership = node.is_function(SqlFunction::kIsElement);
@@ -100,6 +120,9 @@ class PathFinder {
     if (!is_equality && !is_exclusive && !is_greater && !node.is_operator(Opcode::kLessOrEqual)) {
       return std::nullopt;
     }
+    if (std::optional<ColumnConstraint> constraint = analyze_prefix_test(node)) {
+      return constraint;
+    }
     const bool is_column_left = is_membership || is_known(node.operands[1]);
     ExpressionPointer column = node.operands[is_column_left ? 0 : 1];
     ExpressionPointer value = node.operands[is_column_left ? 1 : 0];
@@ -108,13 +131,6 @@ class PathFinder {
         column->type == SqlTypeId::kNumeric && column->operands[0]->type.is_integer()) {
       column = column->operands[0];
       value = make_function(SqlFunction::kToExactInteger, SqlTypeId::kInt8, {value});
-    }
-    const CharPadding::LengthSet* padded_lengths = nullptr;
-    if (is_equality && column->is_operator(Opcode::kTrimSpaces) &&
-        is_target_column(column->operands[0])) {
-      padded_lengths =
-          target_.table->find_padded_lengths(column->operands[0]->index - target_.offset);
-      column = padded_lengths != nullptr ? relabel_type(column->operands[0], column->type) : column;
     }
     if (!is_target_column(column) || !is_known(value)) {
       return std::nullopt;
@@ -131,10 +147,9 @@ class PathFinder {
                              value, make_literal({}, value->type)});
     }
     const Relation bound = is_greater == is_column_left ? Relation::kAtLeast : Relation::kAtMost;
-    return ColumnConstraint{
-        is_equality ? Relation::kOneOf : bound,
-        {static_cast<std::uint16_t>(column->index - target_.offset), {value}, padded_lengths},
-        is_exclusive};
+    return ColumnConstraint{is_equality ? Relation::kOneOf : bound,
+                            {static_cast<std::uint16_t>(column->index - target_.offset), {value}},
+                            is_exclusive};
   }
 
   [[nodiscard]] const ColumnConstraint* find_constraint(std::uint16_t column_index,
@@ -152,13 +167,11 @@ class PathFinder {
   }
 
   // Finds the values of the longest prefix of `columns`, and the bounds of the next column.
-  [[nodiscard]] AccessPath match_columns(std::span<const std::uint16_t> columns,
-                                         bool is_index = false) const {
+  [[nodiscard]] AccessPath match_columns(std::span<const std::uint16_t> columns) const {
     AccessPath path;
     for (; !columns.empty(); columns = columns.subspan(1)) {
       const ColumnConstraint* constraint = find_constraint(columns[0], Relation::kOneOf);
-      // The cluster trims the prefix of an index range.
-      if (constraint == nullptr || (is_index && constraint->column.padded_lengths != nullptr)) {
+      if (constraint == nullptr) {
         path.lower_bound = find_bound(columns[0], Relation::kAtLeast);
         path.upper_bound = find_bound(columns[0], Relation::kAtMost);
         break;
@@ -228,7 +241,7 @@ class PathFinder {
     if (!schema.is_ready || (is_partial && !is_implied(schema.predicate))) {
       return {};
     }
-    AccessPath path = match_columns(table_.indexes[index_number].columns, true);
+    AccessPath path = match_columns(table_.indexes[index_number].columns);
     path.kind = KeyKind::kRange;
     path.index_number = index_number;
     path.fallback = AccessPolicy::kNoIndex;
@@ -255,7 +268,8 @@ ExpressionPointer TableReference::reference_column(std::uint16_t column_index) c
 
 ExpressionPointer TableReference::reference_value(std::uint16_t column_index) const {
   ExpressionPointer value = reference_column(column_index);
-  return table->may_have_padding(column_index)
+  return table->is_untrimmed && value->type.id == SqlTypeId::kChar &&
+                 !has_char_key(get_definition())
              ? make_operator(Opcode::kTrimSpaces, value->type, {value})
              : value;
 }
@@ -270,8 +284,7 @@ ExpressionPointer TableReference::import_condition(const Expression& condition,
 
 bool AccessPath::has_several_keys() const {
   return std::ranges::any_of(key_columns, [](const KeyColumn& column) {
-    return column.values.size() > 1 || column.values[0]->type.is_array ||
-           column.padded_lengths != nullptr;
+    return column.values.size() > 1 || column.values[0]->type.is_array;
   });
 }
 

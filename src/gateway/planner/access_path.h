@@ -24,8 +24,6 @@ struct TableReference {
 struct KeyColumn {
   std::uint16_t column_index = 0;
   ExpressionList values;  // An array stands for its elements.
-  // If not null, each value also stands for its forms with trailing spaces up to these lengths.
-  const CharPadding::LengthSet* padded_lengths = nullptr;
 };
 
 struct KeyBound {

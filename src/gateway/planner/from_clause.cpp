@@ -1,5 +1,6 @@
 #include "gateway/planner/from_clause.h"
 
+#include "gateway/expression/row_function.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -68,28 +69,50 @@ void FromClause::declare_table(const TableReference& table, const ParseNode& rel
 
 TableReference FromClause::add_table(const ParseNode& relation) {
   TableReference table = open_table(relation);
+  state_.require_grant(Privilege::kSelect, table);
   declare_table(table, relation);
   items_.push_back({{get_alias(relation)}, table.source, OperationDraft{{.target = table}}});
   return table;
 }
 
-NamedValues FromClause::add_query_result(std::size_t query_index, const std::string& alias) {
-  const Query& query = state_.plan.queries[query_index];
+NamedValues FromClause::add_query_result(std::size_t query_index, const std::string& alias,
+                                         std::size_t query_depth) {
+  PlanningState* owner = &state_;
+  for (std::size_t depth = 0; depth < query_depth; ++depth) {
+    owner = owner->parent;
+  }
+  owner->query_references.emplace_back(owner->plan.queries.size(), query_index);
+  const Query& query = owner->plan.queries[query_index];
   if (!query.returns_rows) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "WITH query \"{}\" does not have a RETURNING clause", query.name);
   }
-  const std::size_t offset = scope_.allocate_entries(query.output.columns.size());
-  const SourceSet source = allocate_source();
-  items_.push_back({{.alias = alias, .query_index = query_index, .offset = offset}, source});
-  NamedValues columns;
-  for (const auto& [name, type] : query.output.columns) {
-    const ExpressionPointer value = make_column(source, offset + columns.size(), type, name);
-    columns.push_back({name, type == SqlTypeId::kChar
-                                 ? make_operator(Opcode::kTrimSpaces, type, {value})
-                                 : value});
-  }
+  return add_rows({.alias = alias, .query_depth = query_depth, .query_index = query_index},
+                  query.output.columns);
+}
+
+NamedValues FromClause::add_call(const ExpressionPointer& call, bool follows_all) {
+  const SourceSet required_sources =
+      follows_all ? (SourceSet{1} << source_count_) - 1 : call->sources;
+  NamedValues columns = add_rows(
+      {.alias = call->row_function->name, .call = call, .is_lateral = required_sources != 0},
+      call->row_function->columns);
+  items_.back().required_sources = required_sources;
   return columns;
+}
+
+NamedValues FromClause::add_rows(Source source, const std::vector<OutputColumn>& columns) {
+  source.offset = scope_.allocate_entries(columns.size());
+  const Item& item = items_.emplace_back(Item{std::move(source), allocate_source()});
+  NamedValues values;
+  for (const auto& [name, type] : columns) {
+    const ExpressionPointer value =
+        make_column(item.bit, item.source.offset + values.size(), type, name);
+    values.push_back({name, type == SqlTypeId::kChar
+                                ? make_operator(Opcode::kTrimSpaces, type, {value})
+                                : value});
+  }
+  return values;
 }
 
 void FromClause::add_items(const std::vector<ParseNode>& items) {
@@ -102,17 +125,64 @@ void FromClause::add_item(const ParseNode& node) {
   if (node.get_type() == "JoinExpr") {
     return add_join(node);
   }
+  if (node.get_type() == "RangeSubselect") {
+    return add_subquery(node);
+  }
+  if (node.get_type() == "RangeFunction") {
+    return add_function(node);
+  }
   if (node.get_type() != "RangeVar") {
     node.reject_node();
   }
-  const std::vector<Query>& queries = state_.plan.queries;
-  const auto query = std::ranges::find(queries, get_relation_name(node), &Query::name);
-  if (query == queries.end() || node["schemaname"]) {
-    add_table(node);
-  } else {
-    scope_.add_relation(get_alias(node),
-                        add_query_result(query - queries.begin(), get_alias(node)));
+  std::size_t depth = 0;
+  for (const PlanningState* state = &state_; state != nullptr && !node["schemaname"];
+       state = state->parent, ++depth) {
+    const std::vector<Query>& queries = state->plan.queries;
+    if (const auto query = std::ranges::find(queries, get_relation_name(node), &Query::name);
+        query != queries.end()) {
+      return scope_.add_relation(get_alias(node),
+                                 add_query_result(query - queries.begin(), get_alias(node), depth));
+    }
   }
+  add_table(node);
+}
+
+void FromClause::add_subquery(const ParseNode& node) {
+  scope_.set_hidden(!node["lateral"]);
+  const ExpressionPointer call = state_.plan_subquery(node["subquery"], scope_, CallMode::kArray);
+  scope_.set_hidden(false);
+  NamedValues columns = add_call(call);
+  rename_columns(node["alias"].get_names("colnames"), get_alias(node), columns);
+  scope_.add_relation(get_alias(node), std::move(columns));
+}
+
+void FromClause::add_function(const ParseNode& node) {
+  if (node["ordinality"] || node["is_rowsfrom"] || node["coldeflist"]) {
+    throw_unsupported("WITH ORDINALITY, ROWS FROM or a column definition list");
+  }
+  const ParseNode function = node.get_list("functions")[0].get_list("items")[0];
+  const ExpressionPointer call =
+      function.get_type() == "FuncCall" ? translator_.translate_row_function(function) : nullptr;
+  if (!call) {
+    translator_.translate_node(function);
+    throw_unsupported("a built-in function in FROM, other than unnest and generate_series,");
+  }
+  const RoutinePointer& routine = call->row_function->routine;
+  const std::string alias = node["alias"] ? get_alias(node) : call->row_function->name;
+  NamedValues columns = add_call(call);
+  if (columns[0].value->type.row_type) {
+    columns = list_fields(columns[0].value);
+  } else if (columns.size() == 1) {
+    columns[0].name = alias;
+    for (std::size_t index = 0; routine && index < routine->parameters.size(); ++index) {
+      if (const RoutineParameter& parameter = routine->parameters[index];
+          parameter.is_output && !parameter.name.empty()) {
+        columns[0].name = parameter.name;
+      }
+    }
+  }
+  rename_columns(node["alias"].get_names("colnames"), alias, columns);
+  scope_.add_relation(alias, std::move(columns));
 }
 
 void FromClause::add_join(const ParseNode& node) {
@@ -130,6 +200,9 @@ void FromClause::add_join(const ParseNode& node) {
   add_item(node["rarg"]);
   Item& item = items_.back();
   item.source.is_outer = type == "LEFT";
+  if (item.source.is_outer) {
+    scope_.record_outer_join();
+  }
   if (node["quals"] || node["usingClause"]) {
     flatten_operator(Opcode::kAnd,
                      node["quals"]
@@ -206,7 +279,7 @@ void FromClause::plan_joins() {
     auto best = next;
     AccessPath best_path = choose_path(*next, known_sources);
     for (auto item = next + 1; item != items_.end(); ++item) {
-      if (item->source.is_outer) {
+      if (item->source.is_outer || (item->required_sources & ~known_sources) != 0) {
         continue;
       }
       if (AccessPath path = choose_path(*item, known_sources); path.rank > best_path.rank) {
@@ -242,7 +315,9 @@ void FromClause::plan_joins() {
 
 void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_last) {
   const auto is_waiting = [&](const ExpressionPointer& conjunct) {
-    return (conjunct->sources & ~known_sources) != 0 || (conjunct->is_volatile && !is_last);
+    // A function must not be called if a constant condition excludes all rows.
+    return (conjunct->sources & ~known_sources) != 0 || (conjunct->is_volatile && !is_last) ||
+           (item.source.call && conjunct->is_constant());
   };
   const auto ready_begin = std::stable_partition(conjuncts_.begin(), conjuncts_.end(), is_waiting);
   const ExpressionList ready_conjuncts(ready_begin, conjuncts_.end());
@@ -255,6 +330,7 @@ void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_l
     if ((conjunct->sources & ~known_sources) != 0) {
       throw SqlError(sqlstate::kUndefinedTable, "the ON clause refers to a table outside its join");
     }
+    item.conjuncts.push_back(conjunct);
     const AccessPath* access = item.draft ? &item.draft->result.access : nullptr;
     if (access != nullptr && std::ranges::count(access->implied_conjuncts, conjunct) > 0) {
       continue;
@@ -289,24 +365,46 @@ bool FromClause::is_determined_by(const SqlExpression& column, const ExpressionL
   });
 }
 
+void FromClause::add_read_by_key(Item& item) {
+  OperationDraft draft = *item.draft;
+  draft.filter.clear();
+  draft.row_limit = nullptr;
+  const TableReference& table = draft.result.target;
+  draft.result.access = {.kind = KeyKind::kPrimary};
+  for (const std::uint16_t index : table.get_definition().key_columns) {
+    draft.result.access.key_columns.push_back({index, {table.reference_column(index)}});
+  }
+  draft.fetch_columns(item.conjuncts);
+  item.source.read_by_key = std::move(draft).build_operation();
+  item.source.conjuncts = item.conjuncts;
+}
+
 void FromClause::build_sources(ExpressionList needed_values, Query& query) {
   const auto add_needed = [&](const ExpressionList& values) {
     needed_values.insert(needed_values.end(), values.begin(), values.end());
   };
+  if (query.lock_wait == LockWait::kSkip && (items_.size() != 1 || !items_[0].draft)) {
+    throw_unsupported("SKIP LOCKED in a query that does not read exactly one table");
+  }
   query.filter = conjuncts_;
   query.sources.resize(items_.size());
   for (std::size_t index = items_.size(); index-- > 0;) {
     Item& item = items_[index];
     add_needed(item.source.join_filter);
     add_needed(item.source.filter);
+    add_needed(item.source.call ? item.source.call->operands : ExpressionList());
     if (item.draft) {
       TableOperation& read = item.draft->result;
-      if (query.locks_rows && read.access.kind != KeyKind::kPrimary) {
+      if (query.locks_rows &&
+          (read.access.kind != KeyKind::kPrimary || query.lock_wait != LockWait::kBlock)) {
         for (const std::uint16_t column_index : read.target.get_definition().key_columns) {
           needed_values.push_back(read.target.reference_column(column_index));
         }
       }
       item.draft->fetch_columns(needed_values);
+      if (query.lock_wait == LockWait::kSkip) {
+        add_read_by_key(item);
+      }
       // The arguments of this read come from the sources before it.
       add_needed(item.draft->filter);
       add_needed(read.access.implied_conjuncts);

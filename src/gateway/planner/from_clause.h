@@ -1,19 +1,22 @@
 #pragma once
 
-#include "gateway/planner/plan.h"
+#include "gateway/planner/planning_state.h"
 
 namespace tessdb::gateway {
 
-// What the queries of one statement share while it is planned.
-struct PlanningState {
-  const SchemaCache& schema;
-  TranslationContext& context;
-  AccessPolicy policy;
-  Plan& plan;
-  // The targets of the writes that AccessPolicy::kRangeWrite would change, as indexes of
-  // plan.tables.
-  std::vector<std::size_t> range_write_targets{};
-};
+// Gives the first of `columns`, which belong to `alias`, new names.
+template <typename Column>
+void rename_columns(const std::vector<std::string>& names, std::string_view alias,
+                    std::vector<Column>& columns) {
+  if (names.size() > columns.size()) {
+    throw SqlError(sqlstate::kInvalidColumnReference,
+                   "\"{}\" has {} columns available but {} columns specified", alias,
+                   columns.size(), names.size());
+  }
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    columns[index].name = names[index];
+  }
+}
 
 // The sources of one query and its conditions. Errors throw SqlError.
 class FromClause {
@@ -30,7 +33,11 @@ class FromClause {
   TableReference add_table(const ParseNode& relation);
   void add_items(const std::vector<ParseNode>& items);
   // Returns its columns.
-  NamedValues add_query_result(std::size_t query_index, const std::string& alias);
+  NamedValues add_query_result(std::size_t query_index, const std::string& alias,
+                               std::size_t query_depth = 0);
+  // `call` is a SqlFunction::kCall. With `follows_all`, it runs for each row of the earlier
+  // sources.
+  NamedValues add_call(const ExpressionPointer& call, bool follows_all = false);
   void add_condition(const ParseNode& where_clause);
 
   // Chooses the order of the sources and their keys, and assigns each condition to a source.
@@ -50,15 +57,21 @@ class FromClause {
     SourceSet bit = 0;
     std::optional<OperationDraft> draft{};
     ExpressionList outer_conjuncts{};  // The ON clause of a left join.
+    SourceSet required_sources = 0;    // They must precede it.
+    ExpressionList conjuncts{};        // Those that are assigned to it.
   };
 
   SourceSet allocate_source();
   void add_item(const ParseNode& node);
+  NamedValues add_rows(Source source, const std::vector<OutputColumn>& columns);
+  void add_subquery(const ParseNode& node);
+  void add_function(const ParseNode& node);
   void add_join(const ParseNode& node);
   ExpressionPointer merge_columns(const std::vector<std::string>& names, std::size_t left_begin,
                                   std::size_t right_begin);
   [[nodiscard]] AccessPath choose_path(const Item& item, SourceSet known_sources) const;
   void assign_conjuncts(Item& item, SourceSet known_sources, bool is_last);
+  static void add_read_by_key(Item& item);
 
   PlanningState& state_;
   NameScope& scope_;

@@ -26,7 +26,7 @@ std::optional<Test> find_branch_test(Opcode opcode, std::size_t operand_index) {
 
 // Returns true if PostgreSQL evaluates `value` while it plans. It does not parse times then.
 bool is_folded_constant(const SqlExpression& value) {
-  return value.is_constant() && !value.is_operator(Opcode::kCurrentTime) &&
+  return value.is_constant() && !value.has_call && !value.is_operator(Opcode::kCurrentTime) &&
          !value.is_function(SqlFunction::kSessionCall) &&
          (!value.is_function(SqlFunction::kParseText) ||
           value.computed_type.id < SqlTypeId::kDate) &&
@@ -113,7 +113,8 @@ TemplatePointer OperationTemplate::make_failing_copy(const DeferredError& deferr
 
 void OperationTemplate::check_constants(ExpressionEvaluator& evaluator) const {
   for (const Argument& argument : arguments) {
-    if (argument.value->is_constant() && !argument.branch && !argument.defers_error) {
+    if (argument.value->is_constant() && !argument.value->has_call && !argument.branch &&
+        !argument.defers_error) {
       evaluator.evaluate_expression(*argument.value);
     }
   }
@@ -188,14 +189,6 @@ Expression TemplateBuilder::lower_expression(const ExpressionPointer& value, Opc
   return Expression(std::move(nodes));
 }
 
-Expression TemplateBuilder::lower_with_bindings(const ExpressionPointer& value,
-                                                std::span<const Expression> row) {
-  bindings_ = row;
-  Expression lowered = lower_expression(value);
-  bindings_ = {};
-  return lowered;
-}
-
 TemplatePointer TemplateBuilder::build_template() const {
   auto result = std::make_shared<OperationTemplate>(result_);
   result->encoding = encode_to_string(Program{{result->operation}});
@@ -221,11 +214,6 @@ std::uint32_t TemplateBuilder::find_argument(const ExpressionPointer& value,
 void TemplateBuilder::append_nodes(const ExpressionPointer& value, Opcode column_opcode,
                                    std::optional<std::uint32_t> branch,
                                    std::vector<ExpressionNode>& nodes) {
-  if (value->kind == Kind::kColumn && !bindings_.empty()) {
-    const std::vector<ExpressionNode>& bound = bindings_[value->index].get_nodes();
-    nodes.insert(nodes.end(), bound.begin(), bound.end());
-    return;
-  }
   if (value->kind == Kind::kColumn && value->sources == source_) {
     return nodes.push_back({column_opcode, 0, value->value});
   }

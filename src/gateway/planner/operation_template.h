@@ -77,8 +77,6 @@ class TemplateBuilder {
   // The cluster evaluates `value` if it can, and reads the columns with `column_opcode`.
   Expression lower_expression(const ExpressionPointer& value,
                               Opcode column_opcode = Opcode::kColumn);
-  // Replaces each column by its expression in `row`. Precondition: no function depends on one.
-  Expression lower_with_bindings(const ExpressionPointer& value, std::span<const Expression> row);
   // Call it before lowering expressions that the cluster evaluates only for some rows.
   void defer_errors() { deferral_ = Deferral::kRowValues; }
   [[nodiscard]] TemplatePointer build_template() const;
@@ -94,7 +92,6 @@ class TemplateBuilder {
 
   SourceSet source_;
   Deferral deferral_ = Deferral::kNone;
-  std::span<const Expression> bindings_;  // During lower_with_bindings.
   OperationTemplate result_;
   std::map<std::pair<SqlExpression::Kind, std::uint32_t>, std::uint32_t> leaf_arguments_;
 };

@@ -1,36 +1,41 @@
 #include "gateway/planner/plan.h"
 
-#include "gateway/planner/query_planner.h"
+#include "gateway/expression/row_function.h"
+#include "gateway/planner/planning_state.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
 namespace {
 
-void plan_with_queries(const ParseNode& clause, PlanningState& state) {
-  clause.allow_fields({"ctes"});
-  for (const ParseNode& item : clause.get_list("ctes")) {
-    item.allow_fields({"ctename", "ctequery", "ctematerialized"});
-    if (item["ctequery"]["withClause"]) {
-      throw_unsupported("a nested WITH");
-    }
-    Query query = QueryPlanner(state, true).plan_query(item["ctequery"]);
-    query.name = item.get_text("ctename");
-    if (std::ranges::count(state.plan.queries, query.name, &Query::name) > 0) {
-      throw SqlError(sqlstate::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
-                     query.name);
-    }
-    state.plan.queries.push_back(std::move(query));
-  }
+bool is_routine_call(const ExpressionPointer& value) {
+  return value && value->row_function && value->row_function->routine &&
+         std::ranges::none_of(value->operands, &SqlExpression::has_call);
 }
 
-// The rows of a range write are unknown, so every later access to its table would count as one to
-// rows that the statement has written.
-bool allows_range_writes(const PlanningState& state) {
-  const std::span<const SqlTablePointer> tables = state.plan.tables;
-  return !state.range_write_targets.empty() &&
-         std::ranges::all_of(state.range_write_targets, [&](std::size_t index) {
-           return std::ranges::count(tables.subspan(index), tables[index]) == 1;
-         });
+// Returns true if `value` only selects a part of the call's result.
+bool is_result_part(const ExpressionPointer& value) {
+  if (value->is_function(SqlFunction::kGetElement) || value->is_function(SqlFunction::kPadSpaces) ||
+      value->is_operator(Opcode::kTrimSpaces)) {
+    return is_result_part(value->operands[0]) &&
+           (value->operands.size() == 1 ||
+            value->operands[1]->kind == SqlExpression::Kind::kLiteral);
+  }
+  return value->kind == SqlExpression::Kind::kColumn || is_routine_call(value);
+}
+
+bool is_sole_call(const Plan& plan) {
+  const Query& query = plan.get_main_query();
+  const OutputPlan& output = query.output;
+  if (plan.queries.size() > 1 || query.write || query.sources.size() > 1 || output.is_grouped ||
+      output.is_distinct || output.limit || output.offset || !query.filter.empty() ||
+      !std::ranges::all_of(output.values, is_result_part)) {
+    return false;
+  }
+  if (query.sources.empty()) {
+    return output.values.size() == 1;
+  }
+  return is_routine_call(query.sources[0].call) && query.sources[0].join_filter.empty() &&
+         std::ranges::none_of(output.values, &SqlExpression::has_call);
 }
 
 }  // namespace
@@ -39,32 +44,19 @@ bool Plan::has_write() const {
   return std::ranges::any_of(queries, [](const Query& query) { return query.write.has_value(); });
 }
 
-bool Plan::locks_rows() const { return std::ranges::any_of(queries, &Query::locks_rows); }
-
-std::vector<const SqlTable*> Plan::list_range_tables() const {
-  std::vector<const SqlTable*> range_tables;
-  const auto add_table = [&](const std::optional<TableOperation>& operation) {
-    if (operation && !operation->access.is_in_one_partition()) {
-      range_tables.push_back(operation->target.table.get());
-    }
-  };
-  for (const Query& query : queries) {
-    for (const Source& source : query.sources) {
-      add_table(source.read);
-    }
-    add_table(query.write);
-  }
-  return range_tables;
+bool Plan::locks_rows() const {
+  return has_locking_subquery || std::ranges::any_of(queries, &Query::locks_rows);
 }
 
 bool is_plannable(const ParseNode& statement) {
   const std::string_view type = statement.get_type();
   return type == "SelectStmt" || type == "InsertStmt" || type == "UpdateStmt" ||
-         type == "DeleteStmt";
+         type == "DeleteStmt" || type == "CallStmt" || type == "DoStmt";
 }
 
 std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const SchemaCache& schema,
-                                           TranslationContext context, AccessPolicy policy) {
+                                           TranslationContext context, AccessPolicy policy,
+                                           std::uint32_t row_limit) {
   if (statement.get_type() == "CopyStmt") {
     statement.allow_fields({"relation", "query", "attlist", "is_from", "options"});
     if (statement["query"]) {
@@ -72,22 +64,16 @@ std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const Sch
     }
   }
   auto plan = std::make_shared<Plan>();
-  PlanningState state{schema, context, policy, *plan};
-  plan_with_queries(statement["withClause"], state);
-  Query query = QueryPlanner(state, true).plan_query(statement);
-  plan->queries.push_back(std::move(query));
+  PlanningState(schema, context, policy, *plan).plan_queries(statement, row_limit);
   const std::vector<SqlType>& types = context.parameter_types;
   if (const auto unknown = std::ranges::find(types, SqlType()); unknown != types.end()) {
     throw SqlError(sqlstate::kIndeterminateDatatype,
                    "could not determine data type of parameter ${}", unknown - types.begin() + 1);
   }
   plan->parameter_types = std::move(context.parameter_types);
+  plan->has_current_time_literal = context.has_current_time_literal;
   plan->assumes_utc = context.assumes_utc;
-  plan->has_unknown_padding = std::ranges::any_of(plan->tables, &SqlTable::has_unknown_padding);
-  if (allows_range_writes(state)) {
-    plan->add_fallback(AccessPolicy::kRangeWrite);
-  }
-  plan->single_program = build_single_program(*plan);
+  plan->is_sole_call = plan->calls_routines && is_sole_call(*plan);
   return plan;
 }
 

@@ -1,22 +1,13 @@
 #pragma once
 
 #include "gateway/expression/expression_translator.h"
-#include "gateway/planner/single_program.h"
+#include "gateway/expression/sort_keys.h"
+#include "gateway/planner/table_operation.h"
+#include "protocol/access.h"
 
 namespace tessdb::gateway {
 
-struct OutputColumn {
-  friend bool operator==(const OutputColumn&, const OutputColumn&) = default;
-
-  std::string name;
-  SqlType type = SqlTypeId::kText;
-};
-
-struct SortKey {
-  std::size_t value_index = 0;
-  bool is_descending = false;
-  bool has_nulls_first = false;
-};
+struct ProgramCache;
 
 // What the gateway does with the rows of a query.
 struct OutputPlan {
@@ -27,20 +18,39 @@ struct OutputPlan {
   std::vector<Aggregate> aggregates;
   ExpressionList group_filter;  // HAVING.
   bool is_distinct = false;
+  std::vector<std::size_t> distinct_keys;  // The indexes of the values of DISTINCT ON.
   std::vector<SortKey> sort_keys;
-  ExpressionPointer limit;  // Null if absent, like `offset`.
+  bool is_presorted = false;  // The only source has the order of `sort_keys`.
+  ExpressionPointer limit;    // Null if absent, like `offset`.
   ExpressionPointer offset;
 };
+
+// What FOR UPDATE does with a row that another session has locked. The strongest one is the last.
+enum class LockWait : std::uint8_t { kBlock, kSkip, kFail };
 
 // An item of a FROM clause. It is joined to each row of the earlier ones.
 struct Source {
   std::string alias;
   std::optional<TableOperation> read;
-  std::size_t query_index = 0;  // Without `read`, the source is the result of this earlier query,
-  std::size_t offset = 0;       // whose columns start here.
-  bool is_outer = false;        // A row without a match is kept.
-  ExpressionList join_filter;   // Decides what matches.
-  ExpressionList filter;        // Applies to the joined rows.
+  ExpressionPointer call{};  // A SqlFunction::kCall, in place of `read`.
+  bool is_lateral = false;   // `call` runs for each input row instead of once.
+  // Without both, the source is the result of an earlier query, of the plan that is this many
+  // subqueries further out.
+  std::size_t query_depth = 0;
+  std::size_t query_index = 0;
+  std::size_t offset = 0;      // Of the first column, unless the source is a table.
+  bool is_outer = false;       // A row without a match is kept.
+  ExpressionList join_filter;  // Decides what matches.
+  ExpressionList filter;       // Applies to the joined rows.
+  // For LockWait::kSkip: reads a row of `read` again, and all conditions that it must satisfy.
+  std::optional<TableOperation> read_by_key{};
+  ExpressionList conjuncts{};
+};
+
+struct TriggerCall {
+  ExpressionPointer call;
+  // Null for a foreign key, which needs only one call for equal arguments.
+  ExpressionPointer condition{};
 };
 
 // A SELECT, INSERT, UPDATE or DELETE. Starting from one empty row, it joins `sources`, runs `write`
@@ -52,8 +62,13 @@ struct Query {
   ExpressionList filter;  // Of a query without sources.
   std::vector<Source> sources;
   bool locks_rows = false;  // FOR UPDATE.
+  LockWait lock_wait = LockWait::kBlock;
+  // For LockWait::kSkip: the entry of the row that limits the rows of each key of the source.
+  std::optional<std::size_t> row_limit_index;
   std::optional<TableOperation> write;
   std::vector<ExpressionList> inserted_rows;  // All columns of each row.
+  // Calls of routines for each written row, which run at the end of the statement.
+  std::vector<TriggerCall> triggers;
   bool returns_rows = false;
   OutputPlan output;
 };
@@ -64,32 +79,45 @@ struct CopiedSequence {
   std::size_t parameter_index = 0;
 };
 
-// A translated statement. Immutable.
+// A translated statement. Only its cached program changes.
 struct Plan {
   [[nodiscard]] const Query& get_main_query() const { return queries.back(); }
   [[nodiscard]] bool has_write() const;
+  [[nodiscard]] bool may_write() const { return calls_routines || has_write(); }
   [[nodiscard]] bool locks_rows() const;
-  // Returns the tables of which it reads or writes a range of an index, or all rows.
-  [[nodiscard]] std::vector<const SqlTable*> list_range_tables() const;
   void add_fallback(AccessPolicy policy) { fallback = std::min(fallback.value_or(policy), policy); }
 
   std::vector<Query> queries;  // They run in this order.
-  std::vector<SqlTablePointer> tables;
+  std::vector<SqlTablePointer>
+      tables;              // With those of subqueries, but not those that routines access.
+  Grants required_grants;  // On tables; likewise.
+  bool has_subqueries = false;
+  bool has_locking_subquery = false;
+  bool calls_routines = false;
+  // It only calls one routine and passes its rows on, so nothing can fail after that call.
+  bool is_sole_call = false;
+  // For CALL in a routine: the variable that receives each column.
+  std::vector<std::uint32_t> output_slots;
   std::vector<SqlType> parameter_types;
   std::vector<CopiedSequence> copied_sequences;
-  std::optional<SingleProgram> single_program;  // For a statement that is a whole transaction.
-  std::optional<AccessPolicy> fallback;         // The first policy that yields another plan.
-  bool assumes_utc = true;                      // As in TranslationContext.
-  bool has_unknown_padding = false;             // Of one of `tables`, when it was planned.
+  std::optional<AccessPolicy> fallback;  // The first policy that yields another plan.
+  bool assumes_utc = true;               // As in TranslationContext.
+  bool has_current_time_literal = false;
+  mutable std::shared_ptr<ProgramCache> program;  // Null until it runs as a whole transaction.
+  // The memory of the plan and of its program, as their users have measured it.
+  mutable std::size_t byte_count = 0;
+  mutable std::size_t program_bytes = 0;
 };
 
 // Returns true for the statements that plan_statement accepts.
 bool is_plannable(const ParseNode& statement);
 
 // Errors throw SqlError. For COPY FROM, the plan is an INSERT of one row whose parameters are the
-// fields; for COPY TO, it is a SELECT.
+// fields; for COPY TO, it is a SELECT. A `row_limit` other than 0 is the LIMIT of a SELECT that
+// has none.
 std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const SchemaCache& schema,
                                            TranslationContext context,
-                                           AccessPolicy policy = AccessPolicy::kAny);
+                                           AccessPolicy policy = AccessPolicy::kAny,
+                                           std::uint32_t row_limit = 0);
 
 }  // namespace tessdb::gateway

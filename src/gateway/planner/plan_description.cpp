@@ -62,17 +62,22 @@ std::vector<std::string> describe_query(const Query& query, const Plan& plan) {
     }
   };
   for (const Source& source : query.sources) {
-    const std::string& name = plan.queries[source.query_index].name;
+    const std::string& name =
+        source.query_depth > 0 ? source.alias : plan.queries[source.query_index].name;
     lines.push_back((source.is_outer ? "Left join: "
                      : lines.empty() ? ""
                                      : "Join: ") +
-                    (source.read ? describe_operation(*source.read)
-                                 : "Read the result of " + (name.empty() ? "SELECT" : name)));
+                    (source.read   ? describe_operation(*source.read)
+                     : source.call ? "Read the rows of " + source.alias
+                                   : "Read the result of " + (name.empty() ? "SELECT" : name)));
     add_line_if(!source.join_filter.empty() || !source.filter.empty(), "Filter in the gateway");
   }
   if (query.write) {
     lines.push_back(describe_operation(*query.write));
   }
+  const auto is_foreign_key = [](const TriggerCall& trigger) { return !trigger.condition; };
+  add_line_if(std::ranges::any_of(query.triggers, is_foreign_key), "Enforce foreign keys");
+  add_line_if(!std::ranges::all_of(query.triggers, is_foreign_key), "Run triggers");
   add_line_if(lines.empty(), "Compute one row");
   add_line_if(query.output.is_grouped, "Group in the gateway");
   add_line_if(query.output.is_distinct, "Remove duplicates in the gateway");
@@ -92,9 +97,6 @@ std::vector<std::string> describe_plan(const Plan& plan) {
     for (const std::string& line : describe_query(query, plan)) {
       lines.push_back((is_main ? "" : "  ") + line);
     }
-  }
-  if (plan.single_program) {
-    lines.emplace_back("In autocommit mode, all of this is one request");
   }
   return lines;
 }

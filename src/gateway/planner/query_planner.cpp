@@ -1,5 +1,6 @@
 #include "gateway/planner/query_planner.h"
 
+#include "gateway/expression/row_function.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
 
@@ -11,6 +12,21 @@ std::string derive_column_name(const ParseNode& node, bool allows_generic_name =
   const std::string_view type = node.get_type();
   if (type == "ColumnRef" || type == "FuncCall") {
     return node.get_names(type == "ColumnRef" ? "fields" : "funcname").back();
+  }
+  if (type == "A_Indirection") {
+    const std::string field = node.get_names("indirection").back();
+    return field.empty() ? derive_column_name(node["arg"], allows_generic_name) : field;
+  }
+  if (type == "SubLink" && node.get_text("subLinkType") == "EXPR_SUBLINK") {
+    const std::vector<ParseNode> targets = node["subselect"].get_list("targetList");
+    return targets.empty()      ? ""
+           : targets[0]["name"] ? std::string(targets[0].get_text("name"))
+                                : derive_column_name(targets[0]["val"]);
+  }
+  if (type == "RowExpr" || type == "A_ArrayExpr" || (type == "SubLink" && !node["testexpr"])) {
+    return type == "RowExpr"                                  ? "row"
+           : node.get_text("subLinkType") == "EXISTS_SUBLINK" ? "exists"
+                                                              : "array";
   }
   if (type == "TypeCast" || type == "CaseExpr") {
     std::string name = derive_column_name(node[type == "TypeCast" ? "arg" : "defresult"], false);
@@ -30,10 +46,6 @@ std::string derive_column_name(const ParseNode& node, bool allows_generic_name =
                                                    : "";
 }
 
-bool is_star(const ParseNode& node) {
-  return node.get_type() == "ColumnRef" && node.get_list("fields").back().get_type() == "A_Star";
-}
-
 }  // namespace
 
 Query QueryPlanner::plan_query(const ParseNode& statement, std::vector<SqlType> expected_types) && {
@@ -45,6 +57,11 @@ Query QueryPlanner::plan_query(const ParseNode& statement, std::vector<SqlType> 
     plan_insert(statement);
   } else if (type == "UpdateStmt" || type == "DeleteStmt") {
     plan_update_or_delete(statement);
+  } else if (type == "CallStmt" || type == "DoStmt") {
+    plan_call(statement);
+  } else if (type == "ReturnStmt") {
+    add_output_column("", translator_.translate_node(statement["returnval"]));
+    finish_select();
   } else if (type == "CopyStmt") {
     statement["is_from"] ? plan_copy_from(statement) : plan_copy_to(statement);
   } else {
@@ -60,9 +77,6 @@ void QueryPlanner::add_output_column(const std::string& name, ExpressionPointer 
               ? translator_.convert_type(std::move(value), expected_types_[index].strip_modifier(),
                                          CastContext::kImplicit, name)
               : translator_.resolve_unknown(value);
-  if (!value->type.is_storable()) {
-    throw_unsupported("a result of type " + to_string(value->type));
-  }
   if (index == kMaxReturnedValueCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "the result has more than {} columns", index);
   }
@@ -73,21 +87,65 @@ void QueryPlanner::add_output_column(const std::string& name, ExpressionPointer 
 void QueryPlanner::translate_targets(const std::vector<ParseNode>& targets) {
   for (const ParseNode& target : targets) {
     const ParseNode node = target["val"];
-    if (!is_star(node)) {
-      ExpressionPointer value = translator_.translate_node(node);
-      add_output_column(
-          target["name"] ? std::string(target.get_text("name")) : derive_column_name(node),
-          std::move(value));
+    if (const std::optional<NamedValues> columns = translator_.expand_star(node)) {
+      for (const auto& [name, value] : *columns) {
+        add_output_column(name, value);
+      }
       continue;
     }
-    const std::vector<std::string> names = node.get_names("fields");
-    if (names.size() > 2) {
-      throw_unsupported("a column name with a schema");
-    }
-    for (const auto& [name, value] : scope_.list_columns(names[0])) {
-      add_output_column(name, value);
-    }
+    ExpressionPointer value =
+        query_.kind == StatementKind::kSelect && translator_.is_set_function(node)
+            ? translate_set_function(node)
+            : translator_.translate_node(node);
+    add_output_column(
+        target["name"] ? std::string(target.get_text("name")) : derive_column_name(node),
+        std::move(value));
   }
+}
+
+// The function becomes the last source.
+ExpressionPointer QueryPlanner::translate_set_function(const ParseNode& node) {
+  const ExpressionPointer call = translator_.translate_row_function(node);
+  if (std::exchange(has_set_function_, true) || call->row_function->columns.size() > 1) {
+    throw_unsupported("more than one set in the select list");
+  }
+  return from_.add_call(call, true)[0].value;
+}
+
+// CALL returns the output parameters of its procedure.
+void QueryPlanner::plan_call(const ParseNode& statement) {
+  std::vector<ParseNode> output_arguments;
+  ExpressionPointer call;
+  if (statement.get_type() == "DoStmt") {
+    const RowFunction function{RowFunction::Kind::kRoutine,
+                               "DO",
+                               {{"", SqlTypeId::kVoid}},
+                               true,
+                               translate_code_block(statement)};
+    call = make_call(std::make_shared<const RowFunction>(function), CallMode::kValue, {});
+    state_.record_routine_call();
+    state_.get_dependencies().push_back(state_.schema.get_object_table());
+  } else {
+    call = translator_.translate_procedure_call(statement["funccall"], output_arguments);
+  }
+  const ExpressionPointer result = from_.add_call(call)[0].value;
+  for (const auto& [name, value] : output_arguments.empty() ? NamedValues() : list_fields(result)) {
+    add_output_column(name, value);
+  }
+  for (std::size_t index = 0;
+       state_.context.variables != nullptr && index < output_arguments.size(); ++index) {
+    ExpressionPointer variable =
+        output_arguments[index] ? translator_.translate_node(output_arguments[index]) : result;
+    variable = variable->is_operator(Opcode::kTrimSpaces) ? variable->operands[0] : variable;
+    if (variable->kind != SqlExpression::Kind::kParameter) {
+      throw SqlError(sqlstate::kSyntaxError,
+                     "the argument for the output parameter \"{}\" is not a variable",
+                     output_.columns[index].name);
+    }
+    state_.plan.output_slots.push_back(variable->index);
+  }
+  finish_select();
+  query_.returns_rows = !output_arguments.empty();
 }
 
 // Sorting still uses the values without padding.
@@ -109,7 +167,9 @@ void QueryPlanner::pad_output_values() {
 
 void QueryPlanner::push_down_output(OperationDraft& draft) {
   for (ExpressionPointer& value : output_.values) {
-    if (value->kind != SqlExpression::Kind::kColumn &&
+    if (value->kind != SqlExpression::Kind::kColumn && !value->has_call &&
+        value->type.is_storable() &&
+        !(value->kind == SqlExpression::Kind::kLiteral && value->value.is_null()) &&
         value->is_pushable(draft.result.target.source)) {
       const std::size_t row_index = scope_.allocate_entries(1);
       draft.add_result(value, row_index);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/planner/from_clause.h"
+#include "gateway/planner/trigger_planner.h"
 
 namespace tessdb::gateway {
 
@@ -8,8 +9,9 @@ namespace tessdb::gateway {
 class QueryPlanner {
  public:
   // With `pads_output`, values of type char get the trailing spaces that a client would see.
-  explicit QueryPlanner(PlanningState& state, bool pads_output = false)
-      : state_(state), pads_output_(pads_output) {}
+  // `row_limit` is as for plan_statement.
+  explicit QueryPlanner(PlanningState& state, bool pads_output = false, std::uint32_t row_limit = 0)
+      : state_(state), pads_output_(pads_output), row_limit_(row_limit) {}
 
   // Output columns of unknown type get `expected_types`.
   Query plan_query(const ParseNode& statement, std::vector<SqlType> expected_types = {}) &&;
@@ -18,6 +20,8 @@ class QueryPlanner {
   // query_planner.cpp
   void add_output_column(const std::string& name, ExpressionPointer value);
   void translate_targets(const std::vector<ParseNode>& targets);
+  ExpressionPointer translate_set_function(const ParseNode& node);
+  void plan_call(const ParseNode& statement);
   void pad_output_values();
   // Lets the cluster compute the output values that it can, so that a transaction depends on those
   // and not on the columns in them.
@@ -25,8 +29,11 @@ class QueryPlanner {
 
   // select_planner.cpp
   void plan_select(const ParseNode& statement);
+  void select_all_rows(const ParseNode& statement);
+  ExpressionPointer translate_values(const std::vector<ParseNode>& rows);
   void plan_copy_to(const ParseNode& statement);
-  void translate_sort_keys(const std::vector<ParseNode>& items);
+  std::size_t translate_sort_value(const ParseNode& node, std::string_view clause);
+  void translate_sort_keys(const ParseNode& statement);
   void translate_group_keys(const std::vector<ParseNode>& items);
   [[nodiscard]] ExpressionPointer find_output_value(const ParseNode& node) const;
   void check_grouping(const ExpressionPointer& value) const;
@@ -51,14 +58,21 @@ class QueryPlanner {
                                                       OperationDraft& draft);
   void check_expiry_assignment(const SqlTable& table, std::uint16_t column_index) const;
   void translate_returning(const ParseNode& statement);
+  void check_generated_column(const SqlTable& table, std::uint16_t column_index) const;
+  void add_foreign_key_triggers(OperationDraft& draft);
+  void add_gateway_checks(OperationDraft& draft);
   void finish_write(OperationDraft draft);
 
   PlanningState& state_;
   bool pads_output_;
+  std::uint32_t row_limit_;
+  bool overrides_identity_ = false;
+  bool has_set_function_ = false;  // In the select list.
   std::vector<SqlType> expected_types_;
-  NameScope scope_;
-  ExpressionTranslator translator_{state_.context, scope_};
+  NameScope scope_{state_.outer_scope};
+  ExpressionTranslator translator_{state_.context, scope_, &state_};
   FromClause from_{state_, scope_, translator_};
+  TriggerPlanner triggers_{state_, scope_};
   Query query_;
   OutputPlan& output_ = query_.output;
   ExpressionList defaults_;  // Of the columns of an INSERT; null until one is needed.

@@ -1,5 +1,6 @@
 // The members of QueryPlanner that plan SELECT.
 
+#include "gateway/expression/row_function.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
 
@@ -9,17 +10,14 @@ namespace {
 void check_select_clauses(const ParseNode& statement) {
   statement.allow_fields({"withClause", "distinctClause", "targetList", "fromClause", "whereClause",
                           "groupClause", "havingClause", "sortClause", "limitCount", "limitOffset",
-                          "limitOption", "lockingClause", "op"});
+                          "limitOption", "lockingClause", "op", "all", "larg", "rarg",
+                          "valuesLists"});
+  if (const std::string_view operation = statement.get_text("op");
+      operation != "SETOP_NONE" && operation != "SETOP_UNION") {
+    throw_unsupported(operation.substr(std::strlen("SETOP_")));
+  }
   if (statement.get_text("limitOption") == "LIMIT_OPTION_WITH_TIES") {
     throw_unsupported("WITH TIES");
-  }
-  if (statement["distinctClause"] && statement.get_list("distinctClause")[0]) {
-    throw_unsupported("DISTINCT ON");
-  }
-  for (const ParseNode& locking : statement.get_list("lockingClause")) {
-    if (locking.get_text("waitPolicy") != "LockWaitBlock" || locking["lockedRels"]) {
-      throw_unsupported("a locking clause with OF, NOWAIT or SKIP LOCKED");
-    }
   }
 }
 
@@ -35,7 +33,7 @@ ExpressionList::const_iterator find_expression(const ExpressionList& values,
 }
 
 void check_ordered_type(const ExpressionPointer& value, std::string_view clause) {
-  if (!value->type.is_storable()) {
+  if (!value->type.is_comparable()) {
     throw_unsupported(fmt::format("{} with a value of type {}", clause, to_string(value->type)));
   }
 }
@@ -45,7 +43,10 @@ void check_ordered_type(const ExpressionPointer& value, std::string_view clause)
 void QueryPlanner::plan_select(const ParseNode& statement) {
   check_select_clauses(statement);
   from_.add_items(statement.get_list("fromClause"));
-  output_.is_distinct = static_cast<bool>(statement["distinctClause"]);
+  output_.is_distinct = statement["distinctClause"] && !statement.get_list("distinctClause")[0];
+  if (statement["larg"] || statement["valuesLists"]) {
+    select_all_rows(statement);
+  }
   translator_.collect_aggregates(&output_.aggregates);
   translate_targets(statement.get_list("targetList"));
   translator_.collect_aggregates(nullptr);
@@ -55,20 +56,78 @@ void QueryPlanner::plan_select(const ParseNode& statement) {
   if (statement["havingClause"]) {
     output_.group_filter = {translator_.translate_predicate(statement["havingClause"], "HAVING")};
   }
-  translate_sort_keys(statement.get_list("sortClause"));
+  translate_sort_keys(statement);
   translator_.collect_aggregates(nullptr);
   output_.limit = translate_row_count(statement["limitCount"], "LIMIT");
   output_.offset = translate_row_count(statement["limitOffset"], "OFFSET");
   output_.is_grouped =
       !output_.aggregates.empty() || !output_.group_keys.empty() || !output_.group_filter.empty();
+  if (has_set_function_ && output_.is_grouped) {
+    throw_unsupported("a set-returning function in the select list of a grouped query");
+  }
+  if (!output_.limit && row_limit_ > 0) {
+    output_.limit = make_literal(row_limit_, SqlTypeId::kInt8);
+  }
+  for (std::size_t index = 0; output_.is_distinct && index < output_.columns.size(); ++index) {
+    check_ordered_type(output_.values[index], "DISTINCT");
+  }
   for (const ParseNode& locking : statement.get_list("lockingClause")) {
-    if (output_.is_grouped || output_.is_distinct) {
+    for (const ParseNode& relation : locking.get_list("lockedRels")) {
+      if (!scope_.find_relation(get_relation_name(relation))) {
+        throw SqlError(sqlstate::kUndefinedTable,
+                       "relation \"{}\" in the locking clause is not in FROM",
+                       get_relation_name(relation));
+      }
+    }
+    if (output_.is_grouped || statement["distinctClause"] || output_.is_distinct) {
       throw_unsupported("a locking clause with DISTINCT, GROUP BY or an aggregate");
     }
     // The commit validates every read, which is all that the shared modes promise.
-    query_.locks_rows |= locking.get_text("strength").ends_with("UPDATE");
+    if (locking.get_text("strength").ends_with("UPDATE")) {
+      const std::string_view policy = locking.get_text("waitPolicy");
+      query_.locks_rows = true;
+      query_.lock_wait = std::max(query_.lock_wait, policy == "LockWaitSkip"    ? LockWait::kSkip
+                                                    : policy == "LockWaitError" ? LockWait::kFail
+                                                                                : LockWait::kBlock);
+    }
   }
   finish_select();
+}
+
+// For UNION and VALUES.
+void QueryPlanner::select_all_rows(const ParseNode& statement) {
+  const NamedValues columns =
+      from_.add_call(statement["larg"] ? state_.plan_union(statement, scope_)
+                                       : translate_values(statement.get_list("valuesLists")));
+  scope_.add_relation("", columns);
+  for (const auto& [name, value] : columns) {
+    add_output_column(name, value);
+  }
+  output_.is_distinct = statement["larg"] && !statement["all"];
+}
+
+ExpressionPointer QueryPlanner::translate_values(const std::vector<ParseNode>& rows) {
+  std::vector<ExpressionList> columns(rows[0].get_list("items").size());
+  for (const ParseNode& row : rows) {
+    const std::vector<ParseNode> items = row.get_list("items");
+    if (items.size() != columns.size()) {
+      throw SqlError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+    }
+    for (std::size_t index = 0; index < items.size(); ++index) {
+      columns[index].push_back(translator_.translate_node(items[index]));
+    }
+  }
+  RowFunction function{RowFunction::Kind::kValues, "VALUES"};
+  ExpressionList values(rows.size() * columns.size());
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    function.columns.push_back(
+        {fmt::format("column{}", index + 1), translator_.unify_types(columns[index], "VALUES")});
+    for (std::size_t number = 0; number < rows.size(); ++number) {
+      values[number * columns.size() + index] = restore_padding(columns[index][number]);
+    }
+  }
+  return make_call(std::make_shared<const RowFunction>(std::move(function)), CallMode::kArray,
+                   std::move(values));
 }
 
 void QueryPlanner::plan_copy_to(const ParseNode& statement) {
@@ -102,27 +161,41 @@ void QueryPlanner::finish_select() {
   from_.build_sources(std::move(needed_values), query_);
 }
 
-void QueryPlanner::translate_sort_keys(const std::vector<ParseNode>& items) {
-  for (const ParseNode& item : items) {
-    if (item["useOp"]) {
-      throw_unsupported("ORDER BY with USING");
-    }
-    ExpressionPointer value = find_output_value(item["node"]);
-    value = value ? value : translator_.resolve_unknown(translator_.translate_node(item["node"]));
-    check_ordered_type(value, "ORDER BY");
-    const std::size_t value_index = find_expression(output_.values, value) - output_.values.begin();
-    if (value_index == output_.values.size()) {
-      if (output_.is_distinct) {
-        throw SqlError(sqlstate::kInvalidColumnReference,
-                       "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
-      }
-      output_.values.push_back(std::move(value));
-    }
-    const bool is_descending = item.get_text("sortby_dir") == "SORTBY_DESC";
-    const std::string_view nulls = item.get_text("sortby_nulls");
+// Returns the index in OutputPlan::values.
+std::size_t QueryPlanner::translate_sort_value(const ParseNode& node, std::string_view clause) {
+  ExpressionPointer value = find_output_value(node);
+  value = value ? value : translator_.resolve_unknown(translator_.translate_node(node));
+  check_ordered_type(value, clause);
+  if (output_.is_distinct && find_expression(output_.values, value) == output_.values.end()) {
+    throw SqlError(sqlstate::kInvalidColumnReference,
+                   "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+  }
+  value = get_sort_value(value);
+  const std::size_t value_index = find_expression(output_.values, value) - output_.values.begin();
+  if (value_index == output_.values.size()) {
+    output_.values.push_back(std::move(value));
+  }
+  return value_index;
+}
+
+void QueryPlanner::translate_sort_keys(const ParseNode& statement) {
+  for (const ParseNode& item : statement.get_list("sortClause")) {
     output_.sort_keys.push_back(
-        {value_index, is_descending,
-         nulls.ends_with("DEFAULT") ? is_descending : nulls.ends_with("FIRST")});
+        translate_sort_key(item, translate_sort_value(item["node"], "ORDER BY")));
+  }
+  for (const ParseNode& item : statement.get_list("distinctClause")) {
+    if (item) {
+      output_.distinct_keys.push_back(translate_sort_value(item, "DISTINCT ON"));
+    }
+  }
+  const std::vector<std::size_t>& keys = output_.distinct_keys;
+  std::set<std::size_t> unsorted_keys(keys.begin(), keys.end());
+  for (const SortKey& key : output_.sort_keys) {
+    if (!unsorted_keys.empty() && std::ranges::count(keys, key.value_index) == 0) {
+      throw SqlError(sqlstate::kInvalidColumnReference,
+                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    unsorted_keys.erase(key.value_index);
   }
 }
 
@@ -244,7 +317,7 @@ void QueryPlanner::choose_ordering_index(TableOperation& read) {
 void QueryPlanner::push_down_order(OperationDraft& draft) {
   AccessPath& access = draft.result.access;
   if (access.kind == KeyKind::kPrimary || access.kind == KeyKind::kUnique || output_.is_distinct ||
-      (access.kind == KeyKind::kScan && !output_.limit)) {
+      !output_.distinct_keys.empty() || (access.kind == KeyKind::kScan && !output_.limit)) {
     return;
   }
   if (access.kind == KeyKind::kScan && state_.policy != AccessPolicy::kNoIndex) {
@@ -258,7 +331,11 @@ void QueryPlanner::push_down_order(OperationDraft& draft) {
   if (!match_order(draft.result.target, access)) {
     return;
   }
-  if (output_.limit) {
+  output_.is_presorted = !access.has_several_keys();
+  if (output_.limit && query_.lock_wait == LockWait::kSkip) {
+    query_.row_limit_index = scope_.allocate_entries(1);
+    draft.row_limit = make_column(kVariableSource, *query_.row_limit_index, SqlTypeId::kInt8);
+  } else if (output_.limit) {
     const auto clamp_count = [](const ExpressionPointer& count) {
       const SqlType type = SqlTypeId::kInt8;
       return make_operator(

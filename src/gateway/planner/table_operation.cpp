@@ -92,21 +92,6 @@ class TemplateFactory {
     return builder;
   }
 
-  // The cluster falls back to other forms of a padded key, which have their own steps.
-  [[nodiscard]] TemplateBuilder require_exact_key(TemplateBuilder builder) const {
-    for (std::size_t position = 0; position < plan_.access.key_columns.size(); ++position) {
-      if (const KeyColumn& key_column = plan_.access.key_columns[position];
-          key_column.padded_lengths != nullptr) {
-        Operation& operation = builder.get_operation();
-        operation.conditions.push_back(
-            {column(table_.schema.columns[key_column.column_index].name) ==
-                 operation.key.values[position],
-             ConditionAction::kSkip});
-      }
-    }
-    return builder;
-  }
-
   [[nodiscard]] TemplateBuilder add_filter(TemplateBuilder builder) const {
     if (!draft_.filter.empty()) {
       const ExpressionPointer filter =
@@ -148,8 +133,11 @@ class TemplateFactory {
     const bool returns_new_row =
         plan_.kind == StatementKind::kInsert || plan_.kind == StatementKind::kUpdate;
     for (const ExpressionPointer& value : draft_.returned_values) {
+      const bool is_new =
+          returns_new_row &&
+          std::ranges::count(draft_.old_value_indexes, operation.returned_values.size()) == 0;
       operation.returned_values.push_back(
-          builder.lower_expression(value, returns_new_row ? Opcode::kNewColumn : Opcode::kColumn));
+          builder.lower_expression(value, is_new ? Opcode::kNewColumn : Opcode::kColumn));
     }
     for (const std::uint16_t column_index : plan_.updated_unique_columns) {
       operation.returned_values.push_back(new_column(table_.schema.columns[column_index].name));
@@ -248,8 +236,7 @@ ExpressionPointer OperationDraft::reference_variable(std::uint16_t column_index)
 
 TableOperation OperationDraft::build_operation() && {
   const TemplateFactory factory(*this);
-  const TemplateBuilder selection =
-      factory.add_filter(factory.require_exact_key(factory.select_by_access_path()));
+  const TemplateBuilder selection = factory.add_filter(factory.select_by_access_path());
   const TemplateBuilder complete = factory.add_effects(selection);
   result.operation = complete.build_template();
   if ((result.kind == StatementKind::kUpdate || result.kind == StatementKind::kDelete) &&

@@ -37,9 +37,7 @@ struct ConflictHandling {
 // `variable_offset`.
 struct TableOperation {
   // Returns true if the gateway checks the written rows, so that the write needs a dry run.
-  [[nodiscard]] bool has_gateway_checks() const {
-    return !time_zone_checks.empty() || !padded_unique_keys.empty();
-  }
+  [[nodiscard]] bool has_gateway_checks() const { return !time_zone_checks.empty(); }
 
   StatementKind kind = StatementKind::kSelect;
   TableReference target;
@@ -58,12 +56,10 @@ struct TableOperation {
   // The columns of the unique keys that an assignment can change. Their values precede that key.
   std::vector<std::uint16_t> updated_unique_columns;
   std::optional<ConflictHandling> conflict;
-  // The checks that the cluster skips because the session's time zone is not UTC. The executor
-  // evaluates them for the returned rows, so the write needs a dry run.
+  // The checks that the cluster lacks, or skips because the session's time zone is not UTC. The
+  // executor evaluates them for the returned rows, so the write needs a dry run.
   std::vector<GatewayCheck> time_zone_checks;
-  // The indexes of the written unique keys that have stored values with trailing spaces. The
-  // cluster does not take those for duplicates.
-  std::vector<std::size_t> padded_unique_keys;
+  std::vector<GatewayCheck> proposed_row_checks;  // Of an INSERT: those that the cluster lacks.
 };
 
 struct ColumnAssignment {
@@ -86,6 +82,8 @@ struct OperationDraft {
   ExpressionPointer row_limit{};
   std::vector<ColumnAssignment> assignments{};
   ExpressionList returned_values{};
+  // The indexes of those of an UPDATE that refer to the row before it.
+  std::vector<std::size_t> old_value_indexes{};
   // For ON CONFLICT. DO NOTHING has no assignments.
   std::vector<ColumnAssignment> conflict_assignments{};
   ExpressionPointer conflict_filter{};

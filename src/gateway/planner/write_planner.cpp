@@ -3,6 +3,10 @@
 #include <set>
 
 #include "engine/program/time_zone_marker.h"
+#include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/foreign_keys.h"
+#include "gateway/expression/function_expansion.h"
+#include "gateway/expression/row_function.h"
 #include "gateway/memory_growth.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
@@ -26,6 +30,21 @@ void check_value_count(std::size_t count, std::size_t expected_count) {
     throw SqlError(sqlstate::kSyntaxError, "a row of INSERT has {} expressions; expected {}", count,
                    expected_count);
   }
+}
+
+// Selects the item of `(a, b) = (x, y)` for one column.
+ParseNode get_assigned_value(const ParseNode& node) {
+  if (node.get_type() != "MultiAssignRef") {
+    return node;
+  }
+  if (node["source"].get_type() != "RowExpr") {
+    throw_unsupported("assignment of a subquery to a column list");
+  }
+  const std::vector<ParseNode> items = node["source"].get_list("args");
+  if (std::ssize(items) != node.get_integer("ncolumns")) {
+    throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values");
+  }
+  return items[node.get_integer("colno") - 1];
 }
 
 void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
@@ -53,51 +72,6 @@ void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
   }
 }
 
-void add_padded_key_checks(OperationDraft& draft) {
-  TableOperation& write = draft.result;
-  const Table& table = write.target.get_definition();
-  for (std::size_t index = 0; index < table.unique_keys.size(); ++index) {
-    const std::vector<std::uint16_t>& columns = table.unique_keys[index].columns;
-    const bool is_written =
-        write.kind == StatementKind::kInsert ||
-        std::ranges::find_first_of(columns, write.updated_unique_columns) != columns.end();
-    if (!is_written || std::ranges::none_of(columns, [&](std::uint16_t column_index) {
-          return write.target.table->may_have_padding(column_index);
-        })) {
-      continue;
-    }
-    write.padded_unique_keys.push_back(index);
-    for (const std::vector<std::uint16_t>& key_columns : {columns, table.key_columns}) {
-      for (const std::uint16_t column_index : key_columns) {
-        draft.fetch_columns({write.target.reference_column(column_index)});
-      }
-    }
-  }
-}
-
-// Replaces extract(epoch FROM timestamp) by operators, which the cluster can evaluate.
-ExpressionPointer expand_epoch_functions(const ExpressionPointer& value) {
-  using enum SqlTypeId;
-  if (value->function_sources == 0) {
-    return value;
-  }
-  ExpressionList operands = value->operands;
-  std::ranges::transform(operands, operands.begin(), expand_epoch_functions);
-  if (value->kind == SqlExpression::Kind::kOperator) {
-    return make_operator(value->opcode, value->type, std::move(operands));
-  }
-  if (value->kind != SqlExpression::Kind::kFunction ||
-      value->function != SqlFunction::kToEpochSeconds ||
-      (operands[0]->type.id != kTimestamp && operands[0]->type.id != kTimestampTz)) {
-    return value;
-  }
-  const ExpressionPointer microseconds =
-      make_operator(Opcode::kSubtract, kInt8, {operands[0], make_literal(Timestamp(), kTimestamp)});
-  return make_operator(Opcode::kMultiply, value->type,
-                       {make_cast(microseconds, kNumeric),
-                        make_literal(get_or_throw(parse_decimal("1e-6")), kNumeric)});
-}
-
 // Returns the assignments with which the cluster can execute `write` on the ranges of `access`.
 std::optional<std::vector<ColumnAssignment>> find_range_assignments(const OperationDraft& write,
                                                                     const AccessPath& access) {
@@ -119,9 +93,10 @@ std::optional<std::vector<ColumnAssignment>> find_range_assignments(const Operat
 void QueryPlanner::plan_insert(const ParseNode& statement) {
   statement.allow_fields({"withClause", "relation", "cols", "selectStmt", "onConflictClause",
                           "returningList", "override"});
-  if (statement.get_text("override") != "OVERRIDING_NOT_SET") {
-    throw_unsupported("OVERRIDING");
+  if (statement.get_text("override") == "OVERRIDING_USER_VALUE") {
+    throw_unsupported("OVERRIDING USER VALUE");
   }
+  overrides_identity_ = statement.get_text("override") == "OVERRIDING_SYSTEM_VALUE";
   OperationDraft draft = start_insertion(statement["relation"]);
   translate_inserted_rows(statement, *draft.result.target.table);
   from_.declare_table(draft.result.target, statement["relation"]);
@@ -138,6 +113,7 @@ void QueryPlanner::plan_copy_from(const ParseNode& statement) {
   OperationDraft draft = start_insertion(statement["relation"]);
   const SqlTable& table = *draft.result.target.table;
   const std::vector<std::uint16_t> columns = table.resolve_columns(statement.get_names("attlist"));
+  overrides_identity_ = true;
   ExpressionList values;
   std::vector<SqlType>& types = state_.context.parameter_types;
   types.clear();
@@ -156,6 +132,7 @@ void QueryPlanner::plan_copy_from(const ParseNode& statement) {
 OperationDraft QueryPlanner::start_insertion(const ParseNode& relation) {
   query_.kind = StatementKind::kInsert;
   OperationDraft draft{{.kind = query_.kind, .target = from_.open_table(relation)}};
+  triggers_.load_triggers(draft.result.target.table);
   const Table& table = draft.result.target.get_definition();
   defaults_.resize(table.schema.columns.size());
   draft.result.variable_offset = scope_.allocate_entries(defaults_.size());
@@ -200,13 +177,18 @@ void QueryPlanner::translate_inserted_rows(const ParseNode& statement, const Sql
   source.allow_fields({"valuesLists", "limitOption", "op"});
   const std::vector<ParseNode> rows = source.get_list("valuesLists");
   check_transaction_size(rows.size(), 0);
-  const std::size_t expected_count = get_expected_count(rows[0].get_list("items").size());
+  std::optional<std::size_t> expected_count;
   for (const ParseNode& row : rows) {
     values.clear();
     for (const ParseNode& item : row.get_list("items")) {
-      values.push_back(is_default(item) ? nullptr : translator_.translate_node(item));
+      if (const std::optional<NamedValues> fields = translator_.expand_star(item)) {
+        std::ranges::transform(*fields, std::back_inserter(values), &NamedValue::value);
+      } else {
+        values.push_back(is_default(item) ? nullptr : translator_.translate_node(item));
+      }
     }
-    check_value_count(values.size(), expected_count);
+    expected_count = expected_count.value_or(get_expected_count(values.size()));
+    check_value_count(values.size(), *expected_count);
     add_inserted_row(table, columns, values);
   }
 }
@@ -219,6 +201,7 @@ void QueryPlanner::add_inserted_row(const SqlTable& table,
   ExpressionList& row = query_.inserted_rows.emplace_back(table.columns.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
     if (values[index]) {
+      check_generated_column(table, columns[index]);
       row[columns[index]] =
           translator_.convert_for_column(values[index], table.columns[columns[index]]);
     }
@@ -229,6 +212,7 @@ void QueryPlanner::add_inserted_row(const SqlTable& table,
     }
     row[index] = row[index] ? row[index] : defaults_[index];
   }
+  triggers_.change_inserted_row(row);
 }
 
 void QueryPlanner::translate_conflict_clause(const ParseNode& clause, OperationDraft& draft) {
@@ -239,6 +223,8 @@ void QueryPlanner::translate_conflict_clause(const ParseNode& clause, OperationD
         {check.name, target.import_condition(check.condition, draft.result.variable_offset)});
   }
   if (clause.get_text("action") == "ONCONFLICT_UPDATE") {
+    state_.require_grant(Privilege::kSelect, draft.result.target);
+    state_.require_grant(Privilege::kUpdate, draft.result.target);
     if (!clause["infer"]) {
       throw SqlError(sqlstate::kSyntaxError,
                      "ON CONFLICT DO UPDATE requires columns or a constraint name");
@@ -264,6 +250,7 @@ void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
   query_.kind = statement["targetList"] ? StatementKind::kUpdate : StatementKind::kDelete;
   const TableReference target = from_.add_table(statement["relation"]);
   OperationDraft draft{{.kind = query_.kind, .target = target}};
+  triggers_.load_triggers(target.table);
   from_.add_items(statement.get_list(statement["targetList"] ? "fromClause" : "usingClause"));
   from_.add_condition(statement["whereClause"]);
   translate_returning(statement);
@@ -331,7 +318,13 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
         unique_columns.insert(key.columns.begin(), key.columns.end());
       }
     }
-    const ParseNode node = targets[assignments.size()]["val"];
+    const ParseNode node = get_assigned_value(targets[assignments.size()]["val"]);
+    if (!is_default(node)) {
+      check_generated_column(table, column_index);
+    }
+    if (is_referenced_column(table, name, state_.schema)) {
+      throw_unsupported("UPDATE of a column that a FOREIGN KEY references");
+    }
     assignments.push_back(
         {column_index, is_default(node)
                            ? translator_.make_default(table, column_index)
@@ -340,6 +333,7 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
   }
   draft.result.updated_unique_columns.assign(unique_columns.begin(), unique_columns.end());
   draft.result.adds_unique_entries |= !unique_columns.empty();
+  triggers_.change_assignments(draft.result.target, assignments);
   return assignments;
 }
 
@@ -362,19 +356,103 @@ void QueryPlanner::translate_returning(const ParseNode& statement) {
   pad_output_values();
 }
 
+void QueryPlanner::check_generated_column(const SqlTable& table, std::uint16_t column_index) const {
+  if (const ColumnSchema& column = table.get_schema().columns[column_index];
+      !overrides_identity_ && !column.annotation.empty() && is_always_generated(column)) {
+    throw SqlError(sqlstate::kGeneratedAlways,
+                   "column \"{}\" is an identity column defined as GENERATED ALWAYS", column.name);
+  }
+}
+
+void QueryPlanner::add_foreign_key_triggers(OperationDraft& draft) {
+  const TableReference& target = draft.result.target;
+  const bool is_delete = query_.kind == StatementKind::kDelete;
+  for (const auto& [routine, columns, array_routine] :
+       is_delete ? list_delete_triggers(*target.table, state_.schema)
+                 : list_insert_triggers(*target.table, state_.schema)) {
+    if (query_.kind == StatementKind::kUpdate &&
+        std::ranges::find_first_of(columns, draft.assignments, {}, {},
+                                   &ColumnAssignment::column_index) == columns.end()) {
+      continue;
+    }
+    ExpressionList arguments;
+    for (const std::uint16_t index : columns) {
+      // The row also holds the old values that a join has read.
+      const std::size_t row_index = scope_.allocate_entries(1);
+      draft.add_result(target.reference_column(index), row_index);
+      arguments.push_back(
+          make_column(kVariableSource, row_index, target.table->columns[index].type));
+    }
+    const RowFunction function{RowFunction::Kind::kRoutine,
+                               routine->name,
+                               {{"", routine->result_type}},
+                               true,
+                               routine,
+                               {},
+                               array_routine};
+    query_.triggers.push_back({make_call(std::make_shared<const RowFunction>(function),
+                                         CallMode::kValue, std::move(arguments))});
+    state_.record_routine_call();
+    state_.get_dependencies().push_back(state_.schema.get_object_table());
+  }
+}
+
+void QueryPlanner::add_gateway_checks(OperationDraft& draft) {
+  const TableReference& target = draft.result.target;
+  const bool is_insert = query_.kind == StatementKind::kInsert;
+  const auto translate_check = [&](const StoredCheck& check, bool is_proposed_row) {
+    NamedValues columns;
+    for (const std::uint16_t index : target.table->visible_columns) {
+      columns.push_back({target.table->columns[index].name, is_proposed_row
+                                                                ? draft.reference_variable(index)
+                                                                : target.reference_value(index)});
+    }
+    NameScope scope;
+    scope.add_relation(target.table->get_real_name(), std::move(columns));
+    return translator_.translate_stored_text(check.text, scope);
+  };
+  const auto is_assigned = [&](const ExpressionPointer& column) {
+    return std::ranges::count(is_insert ? draft.conflict_assignments : draft.assignments,
+                              column->index - target.offset, &ColumnAssignment::column_index) > 0;
+  };
+  for (const StoredCheck& check : target.table->stored_checks) {
+    if (is_insert) {
+      draft.result.proposed_row_checks.push_back({check.name, translate_check(check, true)});
+    }
+    const ExpressionPointer condition = translate_check(check, false);
+    ExpressionList columns;
+    collect_columns(condition, columns);
+    if (std::ranges::any_of(columns, is_assigned)) {
+      draft.fetch_columns({condition});
+      draft.result.time_zone_checks.push_back({check.name, condition});
+    }
+  }
+}
+
 void QueryPlanner::finish_write(OperationDraft draft) {
+  state_.require_grant(query_.kind == StatementKind::kInsert   ? Privilege::kInsert
+                       : query_.kind == StatementKind::kUpdate ? Privilege::kUpdate
+                                                               : Privilege::kDelete,
+                       draft.result.target);
+  if (query_.returns_rows) {
+    state_.require_grant(Privilege::kSelect, draft.result.target);
+  }
+  add_foreign_key_triggers(draft);
+  triggers_.add_calls(draft, query_);
+  add_gateway_checks(draft);
+  // The cluster skips the checks that depend on the time zone if the gateway has any.
+  const bool checks_in_gateway = !state_.context.assumes_utc || draft.result.has_gateway_checks();
   push_down_output(draft);
   draft.fetch_columns(output_.values);
   const TableReference& target = draft.result.target;
   for (const CheckSchema& check : target.table->get_schema().checks) {
-    if (!state_.context.assumes_utc && query_.kind != StatementKind::kDelete &&
+    if (checks_in_gateway && query_.kind != StatementKind::kDelete &&
         depends_on_time_zone(check.condition)) {
       const ExpressionPointer condition = target.import_condition(check.condition, target.offset);
       draft.fetch_columns({condition});
       draft.result.time_zone_checks.push_back({check.name, condition});
     }
   }
-  add_padded_key_checks(draft);
   query_.write = std::move(draft).build_operation();
 }
 

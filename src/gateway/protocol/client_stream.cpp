@@ -48,9 +48,21 @@ ByteView ClientStream::read_startup_packet() {
   return payload;
 }
 
-void ClientStream::wait_while_idle() {
+void ClientStream::request_drain() {
+  is_draining_ = true;
+  if (is_between_transactions_) {
+    request_shutdown("the gateway is shutting down");
+  }
+}
+
+void ClientStream::wait_while_idle(bool is_in_transaction) {
   if (input_offset_ == input_.size()) {
+    is_between_transactions_ = !is_in_transaction;
+    if (is_draining_) {
+      request_drain();
+    }
     peek_bytes(1);
+    is_between_transactions_ = false;
     task_.discard_cancel_request();
   }
 }

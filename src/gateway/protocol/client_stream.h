@@ -24,6 +24,9 @@ class ClientStream {
   void request_shutdown(std::string reason) { task_.request_shutdown(std::move(reason)); }
   [[nodiscard]] bool is_shutting_down() const { return task_.is_shutting_down(); }
 
+  // Ends the session with 57P01 once it is idle without a transaction.
+  void request_drain();
+
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   void set_max_message_size(std::size_t size) { max_message_size_ = size; }
   // Flushes, and encrypts everything after that.
@@ -34,7 +37,7 @@ class ClientStream {
   ByteView read_startup_packet();
   // Call it when the client has all answers. Unless the next message has begun to arrive, waits for
   // that and discards cancel requests, because they found no statement to cancel.
-  void wait_while_idle();
+  void wait_while_idle(bool is_in_transaction = true);
   FrontendMessage peek_message();
   FrontendMessage read_message();
 
@@ -61,6 +64,8 @@ class ClientStream {
   TimePoint deadline_ = kNever;
   bool is_readable_ = true;
   bool has_hung_up_ = false;
+  bool is_draining_ = false;
+  bool is_between_transactions_ = false;  // And waiting for the client.
 };
 
 }  // namespace tessdb::gateway

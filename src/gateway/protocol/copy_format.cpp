@@ -1,7 +1,5 @@
 #include "gateway/protocol/copy_format.h"
 
-#include <charconv>
-
 #include "gateway/executor/row_buffer.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
@@ -10,34 +8,12 @@
 namespace tessdb::gateway {
 namespace {
 
-constexpr std::string_view kEscapedCharacters = "\b\f\n\r\t\v\\";
-constexpr std::string_view kEscapeLetters = "bfnrtv\\";
 constexpr std::string_view kEndMarker = "\\.";
 
 bool consume_character(std::string_view& input, char character) {
   const bool is_present = input.starts_with(character);
   input.remove_prefix(is_present);
   return is_present;
-}
-
-// `input` follows a backslash and is not empty.
-char consume_escape(std::string_view& input) {
-  const bool is_hexadecimal = input[0] == 'x';
-  const std::string_view digits = input.substr(is_hexadecimal, is_hexadecimal ? 2 : 3);
-  unsigned code = 0;
-  if (const auto [end, error] =
-          std::from_chars(digits.begin(), digits.end(), code, is_hexadecimal ? 16 : 8);
-      error == std::errc()) {
-    input.remove_prefix(end - input.begin());
-    return static_cast<char>(code);
-  }
-  const char letter = input[0];
-  if (letter == '.') {
-    throw SqlError(sqlstate::kBadCopyFileFormat, "end-of-copy marker corrupt");
-  }
-  input.remove_prefix(1);
-  const std::size_t index = kEscapeLetters.find(letter);
-  return index == std::string_view::npos ? letter : kEscapedCharacters[index];
 }
 
 }  // namespace
@@ -107,24 +83,16 @@ void CopyFormat::consume_line_ending(std::string_view& input) {
 
 std::optional<std::string> CopyFormat::consume_field(std::string_view& input) const {
   const std::string_view start = input;
-  std::string field;
-  if (is_csv_) {
-    std::string storage;
-    const Result<text::CsvFieldText> parsed =
-        text::consume_csv_field(input, get_csv_syntax(), storage);
-    if (!parsed.is_ok()) {
-      throw SqlError(sqlstate::kBadCopyFileFormat, "unterminated CSV quoted field");
-    }
-    field = parsed->text;
-  }
-  while (!input.empty() && input[0] != delimiter_ && input[0] != '\n' && input[0] != '\r') {
-    const char character = input[0];
-    input.remove_prefix(1);
-    field += character == '\\' && !input.empty() ? consume_escape(input) : character;
+  std::string storage;
+  const Result<text::CsvFieldText> field =
+      text::consume_csv_field(input, get_csv_syntax(), storage);
+  if (!field.is_ok()) {
+    throw SqlError(sqlstate::kBadCopyFileFormat, "{}",
+                   is_csv_ ? "unterminated CSV quoted field" : field.get_status().get_message());
   }
   return start.substr(0, start.size() - input.size()) == null_text_
              ? std::nullopt
-             : std::optional(std::move(field));
+             : std::optional<std::string>(field->text);
 }
 
 void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& columns,
@@ -146,18 +114,7 @@ void CopyFormat::append_record(Buffer& output, const std::vector<OutputColumn>& 
 }
 
 void CopyFormat::append_field(Buffer& output, std::string_view text) const {
-  if (is_csv_) {
-    return text::append_csv_field(output, text, get_csv_syntax(),
-                                  text == null_text_ || text == kEndMarker);
-  }
-  for (char character : text) {
-    const std::size_t index = kEscapedCharacters.find(character);
-    if (index != std::string_view::npos || character == delimiter_) {
-      output.append("\\");
-      character = index != std::string_view::npos ? kEscapeLetters[index] : character;
-    }
-    *output.extend(1) = character;
-  }
+  text::append_csv_field(output, text, get_csv_syntax(), text == null_text_ || text == kEndMarker);
 }
 
 std::size_t CopyFormat::measure_whole_records(std::string_view input) const {
@@ -166,14 +123,7 @@ std::size_t CopyFormat::measure_whole_records(std::string_view input) const {
   if (line_end == '\r' && input.ends_with('\r')) {
     input.remove_suffix(1);  // A newline may follow.
   }
-  if (is_csv_) {
-    return text::measure_whole_records(input, get_csv_syntax(), line_end);
-  }
-  std::size_t size = 0;
-  for (std::size_t index = 0; index < input.size(); index += input[index] == '\\' ? 2 : 1) {
-    size = input[index] == line_end ? index + 1 : size;
-  }
-  return size;
+  return text::measure_whole_records(input, get_csv_syntax(), line_end);
 }
 
 }  // namespace tessdb::gateway

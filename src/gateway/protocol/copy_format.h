@@ -26,7 +26,7 @@ class CopyFormat {
 
  private:
   [[nodiscard]] text::CsvSyntax get_csv_syntax() const {
-    return {delimiter_, text::CsvQuoting::kAnywhere};
+    return {delimiter_, is_csv_ ? text::CsvQuoting::kAnywhere : text::CsvQuoting::kBackslash};
   }
   void consume_line_ending(std::string_view& input);
   std::optional<std::string> consume_field(std::string_view& input) const;

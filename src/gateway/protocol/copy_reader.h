@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "gateway/protocol/copy_format.h"
@@ -20,6 +21,8 @@ class CopyReader {
 
   // Returns true if the constructor has received all of the data.
   [[nodiscard]] bool can_rewind() const { return can_rewind_; }
+  // Returns the number of line ends in the buffer.
+  [[nodiscard]] std::size_t count_lines() const { return std::ranges::count(buffer_, '\n'); }
   // Precondition: can_rewind(), or no record has been read.
   void rewind();
   // Returns false at the end of the data.

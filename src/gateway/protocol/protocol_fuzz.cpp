@@ -82,7 +82,7 @@ class SimulatedGateway {
     run_connection(input, [this](ClientStream& stream, SessionTask& /*task*/) {
       GatewayState gateway(cluster_.get_simulation().get_config());
       try {
-        run_startup(stream, gateway, true);
+        run_startup(stream, gateway, *parse_numeric_address("127.0.0.1"));
         TESSDB_CHECK(false, "a login succeeded, although no user exists");
       } catch (const SqlError&) {
         // Any other exception is a defect.

@@ -92,8 +92,8 @@ void append_row_description(Buffer& output, const std::vector<OutputColumn>& col
     message.add_string(columns[index].name)
         .add_integer<std::uint32_t>(0)  // No table OID,
         .add_integer<std::uint16_t>(0)  // and no column number.
-        .add_integer<std::uint32_t>(type.get_info().oid)
-        .add_integer<std::int16_t>(type.get_info().size)
+        .add_integer<std::uint32_t>(type.get_oid())
+        .add_integer<std::int16_t>(type.is_array ? -1 : type.get_info().size)
         .add_integer<std::int32_t>(type.get_typmod())
         .add_integer<std::uint16_t>(is_binary_format(formats, index));
   }

@@ -2,6 +2,7 @@
 
 #include "gateway/catalog/asyncpg_catalog.h"
 #include "gateway/protocol/query_messages.h"
+#include "io/poller.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -164,7 +165,7 @@ void QueryProtocol::handle_bind(ByteView payload) {
     check_session_size(name.size() + portal.byte_count);
   }
   if (const auto& plan = portal.statement->plan;
-      plan && is_plannable(portal.statement->node) && !plan->has_write()) {
+      plan && is_plannable(portal.statement->node) && !plan->may_write()) {
     unstarted_query_ = name;
   }
   portals_.insert_or_assign(name, std::make_shared<Portal>(std::move(portal)));
@@ -215,7 +216,7 @@ void QueryProtocol::handle_describe(WireReader reader) {
     {
       WireMessage message(output_, backend::kParameterDescription);
       message.add_integer<std::uint16_t>(portal.statement->parameter_types.size());
-      for (const SqlType type : portal.statement->parameter_types) {
+      for (const SqlType& type : portal.statement->parameter_types) {
         message.add_integer<std::uint32_t>(is_asyncpg_type_query(portal.statement->tree->get_sql())
                                                ? kOidArrayOid
                                                : type.get_oid());
@@ -291,12 +292,17 @@ void QueryProtocol::handle_close(WireReader reader) {
 void QueryProtocol::send_ready() {
   if (session_.get_state() == SqlSession::State::kIdle) {
     close_portals(0);
+    session_.release_client();
   }
   session_.get_settings().append_changes(output_);
   WireMessage(output_, backend::kReadyForQuery)
       .add_integer<char>(static_cast<char>(session_.get_state()));
   stream_.flush_output();
-  stream_.wait_while_idle();
+  if (latency_ != nullptr && request_time_ != kNever) {
+    latency_->record_latency(read_clock() - request_time_);
+  }
+  stream_.wait_while_idle(session_.get_state() != SqlSession::State::kIdle);
+  request_time_ = read_clock();
 }
 
 std::shared_ptr<QueryProtocol::Portal> QueryProtocol::get_portal(std::string_view name) const {
@@ -396,7 +402,7 @@ void QueryProtocol::send_row(std::span<const ValueView> row) {
       portal.waiting_rows.emplace_back(output_.get_view().substr(row_offset)).size();
   output_.truncate(row_offset);
   // The results of a write are bounded by the cluster, and it may have committed already.
-  if (portal.statement->plan && !portal.statement->plan->has_write()) {
+  if (portal.statement->plan && !portal.statement->plan->may_write()) {
     check_session_size(0);
   }
 }

@@ -5,6 +5,7 @@
 #include "gateway/protocol/client_stream.h"
 #include "gateway/protocol/statement_store.h"
 #include "gateway/protocol/wire.h"
+#include "gateway/runtime/latency_metric.h"
 #include "gateway/session/sql_session.h"
 
 namespace tessdb::gateway {
@@ -12,8 +13,8 @@ namespace tessdb::gateway {
 // The simple and extended query protocols, and COPY, for an authenticated connection.
 class QueryProtocol final : private StatementChannel {
  public:
-  QueryProtocol(ClientStream& stream, SqlSession& session)
-      : stream_(stream), output_(stream.get_output()), session_(session) {}
+  QueryProtocol(ClientStream& stream, SqlSession& session, LatencyMetric* latency = nullptr)
+      : stream_(stream), output_(stream.get_output()), session_(session), latency_(latency) {}
 
   // Ends by throwing ConnectionEnd.
   [[noreturn]] void serve_messages();
@@ -80,6 +81,8 @@ class QueryProtocol final : private StatementChannel {
   ClientStream& stream_;
   Buffer& output_;
   SqlSession& session_;
+  LatencyMetric* latency_;
+  TimePoint request_time_ = kNever;  // Of the first message after the last ReadyForQuery.
   StatementStore statements_{session_};
   std::map<std::string, std::shared_ptr<Portal>, std::less<>> portals_;
   std::optional<std::string> unstarted_query_;  // The portal of the last Bind, if it only reads.

@@ -1,9 +1,11 @@
 #include "gateway/protocol/startup.h"
 
 #include <absl/strings/str_split.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "gateway/protocol/wire.h"
+#include "io/poller.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -31,7 +33,8 @@ ByteView exchange_sasl(ClientStream& stream, AuthenticationStep step, ByteView d
   return response.payload;
 }
 
-User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::string& name) {
+User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::string& name,
+                       const SocketAddress& peer, const ServerCertificate* certificate) {
   using namespace std::string_view_literals;
   const auto get_reply = [&](const Result<std::string>& reply) {
     if (!reply.is_ok()) {
@@ -41,7 +44,7 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
     return *reply;
   };
   User user = gateway.users.get_user(name);
-  const bool offers_binding = stream.is_encrypted() && gateway.channel_binding;
+  const bool offers_binding = stream.is_encrypted() && certificate->channel_binding;
   WireReader initial(exchange_sasl(
       stream, AuthenticationStep::kSasl,
       offers_binding ? "SCRAM-SHA-256-PLUS\0SCRAM-SHA-256\0\0"sv : "SCRAM-SHA-256\0\0"sv));
@@ -55,13 +58,19 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
   if (offers_binding && client_first.starts_with('y')) {
     throw SqlError(sqlstate::kInvalidAuthorization, "SCRAM channel binding negotiation error");
   }
-  ScramServer scram(user.verifiers.front(),
-                    offers_binding && binds_channel ? *gateway.channel_binding : ChannelBinding());
+  ScramServer scram(user.verifiers.front(), offers_binding && binds_channel
+                                                ? *certificate->channel_binding
+                                                : ChannelBinding());
   const std::string client_final(exchange_sasl(stream, AuthenticationStep::kSaslContinue,
                                                get_reply(scram.handle_client_first(client_first))));
   Result<std::string> server_final = finish_login(scram, client_final, user);
   if (!gateway.users.get_user(name).permits_login(user)) {
     server_final = Status(ErrorCode::kUnauthenticated, "the user has changed during the login");
+  }
+  if (const Status status = gateway.login_throttle.record_attempt(
+          format_host(peer), name, server_final.is_ok(), read_clock());
+      !status.is_ok()) {
+    throw SqlError(sqlstate::kInvalidAuthorization, "{}", status.get_message());
   }
   append_authentication(stream, AuthenticationStep::kSaslFinal, get_reply(server_final));
   append_authentication(stream, AuthenticationStep::kOk);
@@ -69,7 +78,8 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
 }
 
 // Returns the startup message, after any requests for encryption.
-ByteView negotiate_encryption(ClientStream& stream, GatewayState& gateway) {
+ByteView negotiate_encryption(ClientStream& stream, GatewayState& gateway,
+                              const ServerCertificate* certificate) {
   while (true) {
     const ByteView packet = stream.read_startup_packet();
     WireReader reader(packet);
@@ -82,20 +92,34 @@ ByteView negotiate_encryption(ClientStream& stream, GatewayState& gateway) {
     if ((code != kSslRequestCode && code != kGssRequestCode) || stream.is_encrypted()) {
       return packet;
     }
-    const bool starts_tls = code == kSslRequestCode && gateway.tls;
+    const bool starts_tls = code == kSslRequestCode && certificate != nullptr;
     stream.get_output().append(starts_tls ? "S" : "N");
-    starts_tls ? stream.start_tls(*gateway.tls) : stream.flush_output();
+    starts_tls ? stream.start_tls(certificate->tls) : stream.flush_output();
   }
 }
 
-// Accepts "-c NAME=VALUE" and "--NAME=VALUE".
+// A backslash makes the next character part of a word.
+std::vector<std::string> split_command_line(std::string_view options) {
+  std::vector<std::string> words(1);
+  for (bool is_escaped = false; const char character : options) {
+    if (std::exchange(is_escaped, !is_escaped && character == '\\') ||
+        (character != '\\' && character != ' ')) {
+      words.back() += character;
+    } else if (character != '\\') {
+      words.emplace_back();
+    }
+  }
+  return words;
+}
+
+// Accepts "-c NAME=VALUE" and "--NAME=VALUE". A dash in NAME stands for an underscore.
 void add_command_line_settings(const std::string& options, StartupRequest& request) {
-  for (const std::string& word :
-       std::vector<std::string>(absl::StrSplit(options, ' ', absl::SkipEmpty()))) {
+  for (const std::string& word : split_command_line(options)) {
     const std::string setting =
         word.starts_with("-c") || word.starts_with("--") ? word.substr(2) : word;
     if (!setting.empty()) {
       request.settings.push_back(absl::StrSplit(setting, absl::MaxSplits('=', 1)));
+      std::ranges::replace(request.settings.back().first, '-', '_');
     }
   }
 }
@@ -132,6 +156,20 @@ StartupRequest parse_startup_message(WireReader reader, Buffer& output) {
 
 }  // namespace
 
+void decline_encryption(const FileDescriptor& socket) {
+  constexpr int kTimeoutMilliseconds = 20;
+  std::array<char, 1024> packet{};
+  for (int count = 0; count < 2; ++count) {
+    pollfd descriptor{socket.get(), POLLIN};
+    poll(&descriptor, 1, kTimeoutMilliseconds);
+    if (recv(socket.get(), packet.data(), packet.size(), MSG_DONTWAIT) != 8 ||
+        WireReader({packet.data() + 4, 4}).read_integer<std::uint32_t>() != kSslRequestCode) {
+      return;
+    }
+    send(socket.get(), "N", 1, MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+}
+
 void refuse_connection(const FileDescriptor& socket, GatewayState& gateway, const SqlError& error) {
   ++gateway.rejection_count;
   Buffer output;
@@ -139,14 +177,16 @@ void refuse_connection(const FileDescriptor& socket, GatewayState& gateway, cons
   send(socket.get(), output.data(), output.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
-StartupRequest run_startup(ClientStream& stream, GatewayState& gateway, bool is_loopback) {
-  StartupRequest request =
-      parse_startup_message(WireReader(negotiate_encryption(stream, gateway)), stream.get_output());
-  if (!stream.is_encrypted() && gateway.config.security.tls.requires_tls(is_loopback)) {
+StartupRequest run_startup(ClientStream& stream, GatewayState& gateway, const SocketAddress& peer) {
+  const std::shared_ptr<const ServerCertificate> certificate =
+      gateway.certificates.get_certificate();
+  StartupRequest request = parse_startup_message(
+      WireReader(negotiate_encryption(stream, gateway, certificate.get())), stream.get_output());
+  if (!stream.is_encrypted() && gateway.config.security.tls.requires_tls(peer.is_loopback())) {
     throw SqlError(sqlstate::kInvalidAuthorization, "the connection must use TLS")
         .with_hint("Set sslmode=verify-full.");
   }
-  request.user = authenticate_user(stream, gateway, request.identity.user);
+  request.user = authenticate_user(stream, gateway, request.identity.user, peer, certificate.get());
   request.identity.role = request.user.role;
   return request;
 }

@@ -3,7 +3,6 @@
 namespace tessdb::gateway {
 namespace {
 
-constexpr std::size_t kTreeBytesPerSqlByte = 64;
 constexpr std::size_t kMaxCompiledBytes = 64 * kMiB;
 constexpr std::size_t kMaxRetainedBytes = 64 * kMiB;
 // Large statements cannot exclude the small ones of a driver that caches 512 statements.
@@ -26,7 +25,8 @@ std::size_t get_retained_bytes(const SqlStatement& statement) {
 
 std::size_t get_compiled_bytes(const SqlStatement& statement) {
   return statement.tree
-             ? kTreeBytesPerSqlByte * statement.tree->get_sql().size() + statement.plan_bytes
+             ? ParseTree::kBytesPerSqlByte * statement.tree->get_sql().size() +
+                   (statement.plan ? statement.plan->byte_count + statement.plan->program_bytes : 0)
              : 0;
 }
 

@@ -8,14 +8,17 @@
 #include "gateway/runtime/row_locks.h"
 #include "gateway/runtime/staging_leases.h"
 #include "gateway/sql_error.h"
+#include "security/user.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb::gateway {
 
+class PlanCache;
+class RoutineCache;
+
 // What the sessions of one thread share.
 struct ClusterContext {
-  ClusterContext(AsyncClient& client, RowLockTable& row_locks)
-      : client(client), row_locks(row_locks) {}
+  ClusterContext(AsyncClient& client, RowLockTable& row_locks);
 
   // Calls an AsyncClient method whose last parameter is a ResultCallback<T>. Throws its error.
   template <typename T, typename Method, typename... Arguments>
@@ -28,12 +31,19 @@ struct ClusterContext {
   void refresh_schema(SessionTask& task);
   // Has the effect of refresh_schema, but fetches the catalog only if its version has changed.
   // Returns an upper bound of the epochs of the confirmed changes, or Epoch{} after a fetch.
-  Epoch confirm_schema(SessionTask& task);
-  // Throws 40001 if a cluster recovery has discarded `epoch`.
+  Epoch confirm_schema(SessionTask& task, const PreparedTransaction& probe = {});
+  // Returns false at once unless one of `tables` is closed for its char migration. Otherwise it
+  // waits until `schema` has changed.
+  bool wait_for_char_migration(SessionTask& task, std::span<const SqlTablePointer> tables);
+  // Throws 40001 if a cluster recovery may have discarded a commit of `epoch`.
   void wait_until_durable(SessionTask& task, Epoch epoch);
 
   AsyncClient& client;
   RowLockTable& row_locks;  // Of the whole gateway.
+  // It blocks, and is thread-safe.
+  std::function<Status(const GrantChange&)> change_grants = [](const GrantChange&) {
+    return Status(ErrorCode::kUnavailable, "there is no cluster");
+  };
   MetricRegistry metrics;
   Metric& statement_count =
       metrics.get_counter("gateway_statements_total", "Executed SQL statements");
@@ -42,6 +52,8 @@ struct ClusterContext {
   std::uint64_t wide_request_count = 0;
   std::size_t partition_count = 1;
   SchemaCache schema;
+  std::shared_ptr<PlanCache> plans;
+  std::shared_ptr<RoutineCache> routines;
   StagingLeases staging_leases{*this};
   FrequencySketch<4096, 8192> write_frequencies;
   boost::unordered_flat_map<std::string, PreparedTransaction> program_cache;

@@ -1,11 +1,14 @@
 #include "gateway/runtime/fiber.h"
 
+#include <sanitizer/asan_interface.h>
 #include <sanitizer/common_interface_defs.h>
 #include <sanitizer/tsan_interface.h>
 
+#include <algorithm>
 #include <boost/context/protected_fixedsize_stack.hpp>
 
 #include "common/errors.h"
+#include "gateway/stack_space.h"
 
 // These are null unless the program is linked with their sanitizer.
 #pragma weak __tsan_create_fiber
@@ -30,6 +33,17 @@ void finish_switch(void* saved_state, const void*& previous_bottom, std::size_t&
   }
 }
 
+// A fiber's first frames never return, so AddressSanitizer keeps their variables poisoned. It would
+// report a later access to another stack that is mapped at those addresses.
+struct StackDeallocator {
+  static void deallocate(boost::context::stack_context& stack) {
+    constexpr std::size_t kFirstFramesSize = 16384;
+    const std::size_t size = std::min(stack.size, kFirstFramesSize);
+    ASAN_UNPOISON_MEMORY_REGION(static_cast<char*>(stack.sp) - size, size);
+    boost::context::protected_fixedsize_stack().deallocate(stack);
+  }
+};
+
 }  // namespace
 
 Fiber::Fiber(std::size_t stack_size, std::function<void()> body)
@@ -37,11 +51,11 @@ Fiber::Fiber(std::size_t stack_size, std::function<void()> body)
       unused_stack_(boost::context::protected_fixedsize_stack(stack_size).allocate()) {}
 
 void Fiber::create_context() {
-  boost::context::protected_fixedsize_stack allocator;
   const boost::context::stack_context stack = std::exchange(unused_stack_, {});
   other_stack_ = {static_cast<char*>(stack.sp) - stack.size, stack.size};
+  stack_bottom_ = reinterpret_cast<std::uintptr_t>(other_stack_.bottom);
   context_ = {std::allocator_arg, boost::context::preallocated(stack.sp, stack.size, stack),
-              allocator, [this](boost::context::fiber&& caller) {
+              StackDeallocator(), [this](boost::context::fiber&& caller) {
                 finish_switch(nullptr, other_stack_.bottom, other_stack_.size);
                 context_ = std::move(caller);
                 body_();
@@ -64,7 +78,9 @@ void Fiber::resume() {
   if (unused_stack_.sp != nullptr) {
     create_context();
   }
+  const std::uintptr_t caller_stack_bottom = std::exchange(fiber_stack_bottom, stack_bottom_);
   switch_context();
+  fiber_stack_bottom = caller_stack_bottom;
 }
 
 void Fiber::suspend() { switch_context(); }

@@ -33,6 +33,7 @@ class Fiber {
   std::function<void()> body_;
   boost::context::stack_context unused_stack_;  // Until the first resume gives it to `context_`.
   boost::context::fiber context_;               // The side that is not running.
+  std::uintptr_t stack_bottom_ = 0;
   StackBounds other_stack_;
   void* other_tsan_fiber_ = nullptr;
   bool is_finished_ = false;

@@ -17,6 +17,16 @@ void GatewayState::wait_for_users_lease(SessionTask& task) const {
   }
 }
 
+void GatewayState::set_processes(const std::vector<ProcessConfig>& processes) {
+  const std::lock_guard lock(mutex_);
+  processes_ = processes;
+}
+
+std::vector<ProcessConfig> GatewayState::get_processes() const {
+  const std::lock_guard lock(mutex_);
+  return processes_;
+}
+
 CancelRegistry::Registration::Registration(CancelRegistry& registry, SessionTask& task)
     : registry_(registry) {
   key_.secret = load_unaligned<std::int32_t>(generate_random_bytes(sizeof(key_.secret)).data());

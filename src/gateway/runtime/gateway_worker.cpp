@@ -6,6 +6,7 @@
 
 #include "gateway/protocol/query_protocol.h"
 #include "gateway/protocol/startup.h"
+#include "gateway/runtime/grant_writer.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -49,15 +50,22 @@ class GatewayWorker::Session {
         stream(std::move(socket), task),
         gateway_(worker.gateway_),
         cluster_(worker.cluster_),
+        latency_(worker.latency_),
         pending_logins_(worker.pending_logins_),
         peer_(peer) {}
 
-  // Ends the session if its user was changed or removed since the login.
+  // Ends the session if its user was changed or removed since the login, and updates its grants.
   void revalidate_user() {
     const std::uint64_t revision = gateway_.users_revision;
-    if (startup_ && std::exchange(users_revision_, revision) != revision &&
-        !gateway_.users.get_user(startup_->identity.user).permits_login(startup_->user)) {
+    if (!startup_ || std::exchange(users_revision_, revision) == revision) {
+      return;
+    }
+    User user = gateway_.users.get_user(startup_->identity.user);
+    if (!user.permits_login(startup_->user)) {
       stream.request_shutdown("the session's user was changed or removed");
+    }
+    if (session_ != nullptr) {
+      session_->set_grants(std::move(user.grants));
     }
   }
 
@@ -111,7 +119,13 @@ class GatewayWorker::Session {
     const CancelRegistry::Registration registration(gateway_.cancel_registry, task);
     const CancelKey key = registration.get_key();
     request.identity.process_id = key.process_id;
+    request.identity.host = format_host(peer_);
+    spdlog::info("audit: login of user \"{}\" from {}", request.identity.user,
+                 request.identity.host);
     SqlSession session(cluster_, task, request.identity);
+    session_ = &session;
+    const absl::Cleanup forget_session = [this] { session_ = nullptr; };
+    users_revision_ = 0;  // The first statement gets the grants.
     for (const auto& [name, value] : request.settings) {
       session.get_settings().set_value(SessionSettings::resolve_name(name), value,
                                        SessionSettings::Scope::kStartup);
@@ -120,7 +134,7 @@ class GatewayWorker::Session {
     WireMessage(stream.get_output(), backend::kBackendKeyData)
         .add_integer<std::int32_t>(key.process_id)
         .add_integer<std::int32_t>(key.secret);
-    QueryProtocol(stream, session).serve_messages();
+    QueryProtocol(stream, session, &latency_).serve_messages();
   }
 
   StartupRequest authenticate_client() {
@@ -131,7 +145,7 @@ class GatewayWorker::Session {
     const auto position = pending_logins_.insert(pending_logins_.end(), &stream);
     const absl::Cleanup remove_login = [&] { pending_logins_.erase(position); };
     stream.set_deadline(read_clock() + kAuthenticationTimeout);
-    StartupRequest request = run_startup(stream, gateway_, peer_.is_loopback());
+    StartupRequest request = run_startup(stream, gateway_, peer_);
     stream.set_deadline(kNever);
     return request;
   }
@@ -149,9 +163,11 @@ class GatewayWorker::Session {
 
   GatewayState& gateway_;
   ClusterContext& cluster_;
+  LatencyMetric& latency_;
   std::list<ClientStream*>& pending_logins_;
   SocketAddress peer_;
   std::optional<StartupRequest> startup_;  // Set after the authentication.
+  SqlSession* session_ = nullptr;
   std::uint64_t users_revision_ = 0;
 };
 
@@ -187,6 +203,7 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
   const FileDescriptor client_descriptor(dup(client_->get_descriptor()));
   TESSDB_CHECK(poller_.add_descriptor(client_descriptor, EPOLLIN, nullptr).is_ok());
   TESSDB_CHECK(poller_.add_descriptor(wake_event_, EPOLLIN | EPOLLET, this).is_ok());
+  cluster_.change_grants = std::bind_front(write_grants, std::ref(gateway_));
   cluster_.partition_count = client_->get_partition_count();
   TimePoint timer_time = read_clock();
   lease_task_.run();
@@ -197,6 +214,9 @@ void GatewayWorker::run_loop(const std::stop_token& stop) {
       update_free_memory();
       for (const auto& [task, session] : sessions_) {
         session->revalidate_user();
+        if (gateway_.is_draining) {
+          session->stream.request_drain();
+        }
         stop.stop_requested() ? session->stream.request_shutdown("the gateway is shutting down")
                               : task->wake_if_due(now);
       }

@@ -7,6 +7,7 @@
 #include "gateway/protocol/client_stream.h"
 #include "gateway/runtime/cluster_context.h"
 #include "gateway/runtime/gateway_state.h"
+#include "gateway/runtime/latency_metric.h"
 #include "io/poller.h"
 #include "io/socket.h"
 #include "tessdb/client.h"
@@ -42,6 +43,7 @@ class GatewayWorker {
   GatewayState& gateway_;
   std::unique_ptr<Client> client_;
   ClusterContext cluster_;
+  LatencyMetric latency_{cluster_.metrics};
   Poller poller_;
   FileDescriptor wake_event_;
   std::vector<SessionTask*> ready_tasks_;

@@ -7,6 +7,19 @@
 #include "io/poller.h"
 
 namespace tessdb::gateway {
+namespace {
+
+// Returns true if it has replaced `holder`.
+bool renew_holder(RowLockTable::HolderPointer& holder, const SessionTask& task) {
+  const bool is_renewed = !holder || holder->is_revoked;
+  if (is_renewed) {
+    holder = std::make_shared<RowLockTable::Holder>();
+    holder->task = &task;
+  }
+  return is_renewed;
+}
+
+}  // namespace
 
 bool RowLockTable::Lock::is_free(Mode mode) const {
   const auto is_revoked = [](const HolderPointer& holder) { return holder->is_revoked.load(); };
@@ -31,15 +44,7 @@ void RowLockTable::Lock::grant_to(const HolderPointer& holder, Mode mode) {
 
 bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, Scope scope, SessionTask& task,
                                 HolderPointer& holder, bool overtakes_waiters) {
-  const auto renew_holder = [&] {
-    const bool is_renewed = !holder || holder->is_revoked;
-    if (is_renewed) {
-      holder = std::make_shared<Holder>();
-      holder->task = &task;
-    }
-    return is_renewed;
-  };
-  renew_holder();
+  renew_holder(holder, task);
   Shard& shard = shards_[key % shards_.size()];
   std::unique_lock guard(shard.mutex);
   Lock& lock = shard.locks[key];
@@ -70,7 +75,7 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, Scope scope, Sessi
   TimePoint arrival_time = read_clock();
   while (true) {
     // The loser of a deadlock gives the winner a whole lease.
-    if (renew_holder()) {
+    if (renew_holder(holder, task)) {
       arrival_time = read_clock();
     }
     const bool is_first = position == lock.waiters.begin();
@@ -89,6 +94,17 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, Scope scope, Sessi
     }
     guard.lock();
   }
+}
+
+bool RowLockTable::try_acquire_lock(std::uint64_t key, SessionTask& task, HolderPointer& holder) {
+  renew_holder(holder, task);
+  Shard& shard = shards_[key % shards_.size()];
+  const std::lock_guard guard(shard.mutex);
+  Lock& lock = shard.locks[key];
+  if (lock.waiters.empty() && lock.is_free(Mode::kExclusive)) {
+    lock.grant_to(holder, Mode::kExclusive);
+  }
+  return lock.owner == holder;
 }
 
 void RowLockTable::wait_for_current_holders(std::uint64_t key, SessionTask& task) {
@@ -206,12 +222,15 @@ bool RowLockSet::acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_w
   return keys_.size() > previous_count;
 }
 
-WriteExclusion::WriteExclusion(RowLockTable& table, std::vector<std::uint64_t> keys,
-                               SessionTask& task)
-    : table_(table),
-      locks_(table, RowLockTable::Mode::kExclusive, task, RowLockTable::Scope::kTable) {
-  locks_.acquire_locks(std::move(keys));
-  ++table_.write_exclusion_count_;
+// Releasing a key twice has no effect.
+bool RowLockSet::try_acquire_lock(std::uint64_t key) {
+  const bool is_acquired = table_.try_acquire_lock(key, task_, holder_);
+  if (is_acquired) {
+    keys_.push_back(key);
+  }
+  return is_acquired;
 }
+
+void RowLockSet::release_lock(std::uint64_t key) { table_.release_lock(key, mode_, task_); }
 
 }  // namespace tessdb::gateway

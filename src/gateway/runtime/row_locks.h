@@ -42,15 +42,14 @@ class RowLockTable {
   // Replaces `holder` if it is null or revoked. Throws 57014 if the statement is cancelled.
   bool acquire_lock(std::uint64_t key, Mode mode, Scope scope, SessionTask& task,
                     HolderPointer& holder, bool overtakes_waiters);
+  // Takes a row's lock in Mode::kExclusive if it is free. Returns true if `task` now owns it.
+  bool try_acquire_lock(std::uint64_t key, SessionTask& task, HolderPointer& holder);
   // Waits, without delaying anyone, until those who hold `key` in Mode::kCommit now have released
   // it. After kLockLease, they lose it. `key` has Scope::kTable.
   void wait_for_current_holders(std::uint64_t key, SessionTask& task);
   void release_lock(std::uint64_t key, Mode mode, const SessionTask& task);
-  [[nodiscard]] bool has_write_exclusions() const { return write_exclusion_count_ > 0; }
 
  private:
-  friend class WriteExclusion;
-
   struct Lock {
     [[nodiscard]] bool is_free(Mode mode) const;
     void grant_to(const HolderPointer& holder, Mode mode);
@@ -82,7 +81,6 @@ class RowLockTable {
   std::array<Shard, 256> shards_;
   std::mutex awaited_locks_mutex_;
   std::unordered_map<const SessionTask*, AwaitedLock> awaited_locks_;
-  alignas(64) std::atomic<std::uint32_t> write_exclusion_count_ = 0;
 };
 
 // Releases the locks that it has acquired when it is destroyed.
@@ -96,6 +94,9 @@ class RowLockSet {
 
   // Returns true if one of the locks is new.
   bool acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_waiters = false);
+  // Returns false if another session holds the lock. Precondition: the mode is kExclusive.
+  bool try_acquire_lock(std::uint64_t key);
+  void release_lock(std::uint64_t key);
 
  private:
   RowLockTable& table_;
@@ -104,18 +105,6 @@ class RowLockSet {
   SessionTask& task_;
   RowLockTable::HolderPointer holder_;
   std::vector<std::uint64_t> keys_;
-};
-
-// Exclusive locks that a commit needs to take only while has_write_exclusions().
-class WriteExclusion {
- public:
-  WriteExclusion(RowLockTable& table, std::vector<std::uint64_t> keys, SessionTask& task);
-  WriteExclusion(const WriteExclusion&) = delete;
-  ~WriteExclusion() { --table_.write_exclusion_count_; }
-
- private:
-  RowLockTable& table_;
-  RowLockSet locks_;
 };
 
 }  // namespace tessdb::gateway

@@ -28,6 +28,7 @@ void SessionTask::wake_if_due(TimePoint now) {
 
 void SessionTask::run() {
   is_ready_ = false;
+  yield_time_ = kNever;
   set_memory_growth(0);
   set_free_memory_checks(checks_memory_);
   fiber_.resume();
@@ -84,12 +85,25 @@ void SessionTask::sleep_for(Duration duration) {
 void SessionTask::yield_periodically() {
   constexpr std::uint32_t kIterationsPerYield = 2048;
   if (++iteration_count_ % kIterationsPerYield == 0) {
-    const std::int64_t growth = get_memory_growth();
-    wake();
-    wait_for_wake();
-    set_memory_growth(growth);
-    check_interrupts();
+    yield_now();
   }
+}
+
+void SessionTask::yield_if_due() {
+  constexpr Duration kTimeSlice = 250us;
+  if (const TimePoint now = read_clock(); yield_time_ == kNever) {
+    yield_time_ = now + kTimeSlice;
+  } else if (now >= yield_time_) {
+    yield_now();
+  }
+}
+
+void SessionTask::yield_now() {
+  const std::int64_t growth = get_memory_growth();
+  wake();
+  wait_for_wake();
+  set_memory_growth(growth);
+  check_interrupts();
 }
 
 }  // namespace tessdb::gateway

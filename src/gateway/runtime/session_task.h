@@ -67,6 +67,8 @@ class SessionTask {
   void sleep_for(Duration duration);
   // Call it in each iteration of a long loop, so that the thread's other sessions can run.
   void yield_periodically();
+  // Likewise for iterations that may take long. It reads the clock.
+  void yield_if_due();
 
   enum class Interruptible : bool { kNo, kYes };
 
@@ -90,6 +92,8 @@ class SessionTask {
   }
 
  private:
+  void yield_now();
+
   std::vector<SessionTask*>& ready_queue_;
   Fiber fiber_;
   std::function<void()> request_wake_;
@@ -100,6 +104,7 @@ class SessionTask {
   bool checks_memory_ = true;
   std::atomic<bool> is_cancel_requested_ = false;
   TimePoint wake_time_ = kNever;
+  TimePoint yield_time_ = kNever;  // It is set by the first yield_if_due after a wait.
   TimePoint statement_deadline_ = kNever;
 };
 

@@ -5,12 +5,13 @@
 #include <random>
 #include <span>
 
+#include "client/site_addresses.h"
+
 namespace tessdb::gateway {
 namespace {
 
 // The lease counts from the request, which a node answers after 250 ms without a change. If the
 // node falls silent, kChangeTimeout and kProbeTimeout leave time to renew the lease elsewhere.
-constexpr Duration kUsersLease = 1s;
 constexpr Duration kChangeTimeout = 500ms;
 constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kReplyTimeout = 750ms;
@@ -26,6 +27,9 @@ UserWatcher::UserWatcher(GatewayState& gateway, std::unique_ptr<AdminClient> cli
 Result<std::unique_ptr<UserWatcher>> UserWatcher::start(GatewayState& gateway, Duration timeout) {
   TESSDB_ASSIGN_OR_RETURN(client, AdminClient::create(gateway.config));
   std::unique_ptr<UserWatcher> watcher(new UserWatcher(gateway, std::move(client)));
+  TESSDB_ASSIGN_OR_RETURN(addresses,
+                          parse_site_addresses(gateway.config.network.other_site_addresses));
+  watcher->configured_addresses_ = std::move(addresses);
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   for (Status status; !(status = watcher->fetch_users()).is_ok();) {
     if (status.get_code() == ErrorCode::kPermissionDenied ||
@@ -72,6 +76,7 @@ Status UserWatcher::fetch_users() {
   Status status = fetch_users_from(processes[1 + node_index_ % (processes.size() - 1)].id);
   waits_for_change_ = status.is_ok();
   if (status.is_ok()) {
+    gateway_.set_processes(client_->get_processes());
     gateway_.users_lease_end = request_time + kUsersLease;
   } else {
     choose_next_node();
@@ -92,6 +97,11 @@ void UserWatcher::choose_next_node() {
       node_index_ += offset;
       return;
     }
+  }
+  const std::vector<SiteAddress>& addresses =
+      standby_addresses_.empty() ? configured_addresses_ : standby_addresses_;
+  if (!addresses.empty()) {
+    client_->switch_to_serving_site(addresses, kChangeTimeout);
   }
 }
 
@@ -114,6 +124,9 @@ Status UserWatcher::fetch_users_from(NodeId node) {
       reply, waits_for_change_ ? client_->list_users(node, directory_.get_digest(), kChangeTimeout)
                                : client_->list_users(node, "", kReplyTimeout));
   TESSDB_RETURN_IF_ERROR(reply.status);
+  if (reply.is_serving || !reply.standby_nodes.empty()) {
+    standby_addresses_ = reply.standby_nodes;
+  }
   if (!reply.is_serving) {
     return make_error(ErrorCode::kUnavailable, "node {} does not serve", node);
   }

@@ -28,6 +28,8 @@ class UserWatcher {
   GatewayState& gateway_;
   std::unique_ptr<AdminClient> client_;
   UserDirectory directory_;
+  std::vector<SiteAddress> configured_addresses_;  // Both are of the other site.
+  std::vector<SiteAddress> standby_addresses_;
   std::uint32_t node_index_;
   bool waits_for_change_ = false;  // After a failure, the next node answers at once.
   std::jthread thread_;

@@ -12,14 +12,15 @@ constexpr std::size_t kBatchByteCount = kMiB;
 }  // namespace
 
 std::uint64_t CopyInserter::insert_records(const ExecutionContext& context,
-                                           std::size_t batch_limit) {
+                                           std::size_t byte_limit) {
   std::size_t index = batch_.size();
+  std::size_t byte_count = 0;
   return execute_insertions(plan_, context, [&] {
     if (index == batch_.size()) {
-      if (batch_limit-- == 0) {
+      if (byte_count >= byte_limit) {
         return false;
       }
-      read_batch();
+      byte_count += read_batch();
       index = 0;
       context.evaluator.expect_rows(batch_.size());
     }
@@ -32,17 +33,17 @@ std::uint64_t CopyInserter::insert_records(const ExecutionContext& context,
   });
 }
 
-void CopyInserter::read_batch() {
+std::size_t CopyInserter::read_batch() {
   batch_.clear();
   std::size_t byte_count = 0;
   while (!is_at_end_ && batch_.size() < kBatchRowCount && byte_count < kBatchByteCount) {
     std::vector<Value> values;
     is_at_end_ = !reader_.read_record(plan_.parameter_types, format_, values);
     if (is_at_end_) {
-      return;
+      break;
     }
     for (const Value& value : values) {
-      byte_count += value.get_view().get_string_size();
+      byte_count += sizeof(std::int64_t) + value.get_view().get_string_size();
     }
     for (std::size_t index = 0; index < max_values_.size(); ++index) {
       if (const Value& value = values[plan_.copied_sequences[index].parameter_index];
@@ -52,6 +53,7 @@ void CopyInserter::read_batch() {
     }
     batch_.push_back(std::move(values));
   }
+  return byte_count;
 }
 
 // The rows may commit after a cluster recovery, so the advance must be durable first.

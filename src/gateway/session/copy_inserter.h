@@ -13,11 +13,12 @@ class CopyInserter {
   CopyInserter(const Plan& plan, CopyReader& reader, const FormatContext& format)
       : plan_(plan), reader_(reader), format_(format), max_values_(plan.copied_sequences.size()) {}
 
-  // Inserts up to `batch_limit` batches, and returns the number of rows.
-  std::uint64_t insert_records(const ExecutionContext& context, std::size_t batch_limit);
+  // Inserts batches until they have about `byte_limit` bytes, and returns the number of rows.
+  std::uint64_t insert_records(const ExecutionContext& context, std::size_t byte_limit);
 
  private:
-  void read_batch();
+  // Returns the size of the values.
+  std::size_t read_batch();
   void advance_sequences(const ExecutionContext& context);
 
   const Plan& plan_;

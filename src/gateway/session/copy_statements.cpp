@@ -1,28 +1,27 @@
 // The members of SqlSession that run COPY.
 
+#include "gateway/routine/routine_runner.h"
 #include "gateway/session/copy_inserter.h"
 #include "gateway/session/sql_session.h"
-#include "tessdb/limits.h"
 
 namespace tessdb::gateway {
 namespace {
 
+// Each part of a load into a staged table commits by itself.
+constexpr std::size_t kStagedBatchBytes = 8 * kMiB;
+
 // The replacement checks it again; this saves a load that would fail.
-void check_table_is_empty(const SqlTable& table, ClusterContext& cluster, SessionTask& task) {
+bool is_table_empty(const SqlTable& table, ClusterContext& cluster, SessionTask& task) {
   std::vector<ScanQuery> queries(1);
   queries[0].program.scan(table.get_name());
   const auto cursor = cluster.call_client<ScanCursor>(task, &AsyncClient::open_scan_async, queries);
   for (ScanPage page; !page.is_last;) {
     page = cluster.call_client<ScanPage>(task, &AsyncClient::read_scan_page_async, cursor);
     if (page.rows.has_row()) {
-      throw SqlError(sqlstate::kProgramLimitExceeded,
-                     "COPY exceeds {} rows or {} bytes, and table \"{}\" is not empty",
-                     kMaxOperationCount, kMaxTransactionBytes, table.get_name())
-          .with_hint(
-              "Split the data, TRUNCATE the table in the same transaction, or use `tessdb "
-              "import`.");
+      return false;
     }
   }
+  return true;
 }
 
 }  // namespace
@@ -36,28 +35,51 @@ std::string SqlSession::execute_copy(const Invocation& invocation) {
 
 std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
   CopyFormat format(invocation.statement.node.get_list("options"));
-  require_write_access(Role::kWrite);
+  const auto check_writable = [this] { require_write_access(Role::kRestricted); };
+  RoutineRunner(identity_.role, identity_.grants, check_writable)
+      .check_access(*invocation.statement.plan);
   const std::vector<SqlType> types = invocation.statement.plan->parameter_types;
   invocation.channel.begin_copy_in(types.size());
   CopyReader reader(std::move(format), [&] {
     task_.check_interrupts();
     return invocation.channel.receive_copy_data();
   });
-  if (reader.can_rewind()) {
+  // Only a staged table takes any number of rows.
+  const auto can_stage = [&] {
+    const Plan& plan = *invocation.statement.plan;
+    return savepoints_.empty() &&
+           (staged_tables_ ||
+            (get_transaction().is_empty() && !get_transaction().has_id() &&
+             plan.tables.size() == 1 && is_table_empty(*plan.tables[0], cluster_, task_)));
+  };
+  if (reader.can_rewind() || !can_stage()) {
+    const std::size_t line_count = reader.count_lines();
+    std::exception_ptr failure;
     try {
       return run_with_retries(
           invocation, [](RowView /*row*/) {},
           [&](const Plan& plan, const ExecutionContext& context, RowSink /*sink*/) {
+            // An attempt that fails later would use up values of sequences.
+            const auto size_guard = context.transaction.set_statement_size(StatementSize::kBounded);
+            context.transaction.check_statement_size(line_count);
             reader.rewind();
             return CopyInserter(plan, reader, get_format_context())
                 .insert_records(context, SIZE_MAX);
-          });
+          },
+          reader.can_rewind());
     } catch (const SqlError& error) {
       if (error.code != sqlstate::kProgramLimitExceeded) {
         throw;
       }
+      failure = std::make_exception_ptr(SqlError(error).with_hint(
+          "Split the data, TRUNCATE the table in the same transaction, or use `tessdb import`."));
     }
-    get_transaction().discard_statement();
+    if (reader.can_rewind() && savepoints_.empty()) {
+      get_transaction().discard_statement();
+    }
+    if (!reader.can_rewind() || !can_stage()) {
+      std::rethrow_exception(failure);
+    }
   }
   reader.rewind();
   return load_in_batches(invocation, reader);
@@ -69,17 +91,19 @@ std::uint64_t SqlSession::load_in_batches(const Invocation& invocation, CopyRead
   StagedTables& staged_tables =
       begin_staging(invocation, "a COPY beyond the limits of a transaction");
   if (!is_staged) {
-    check_table_is_empty(*table, cluster_, task_);
     staged_tables.stage_table(*table, true);
     update_plan(invocation.statement);
   }
   CopyInserter inserter(*invocation.statement.plan, reader, get_format_context());
   ExpressionEvaluator evaluator(*this, {});
   SqlTransaction batch(cluster_, task_);
+  const auto size_guard = batch.set_statement_size(StatementSize::kLarge);
+  // A reference table has no slices.
+  const std::size_t byte_limit = table->get_schema().is_reference ? 1 : kStagedBatchBytes;
   std::uint64_t row_count = 0;
   for (std::uint64_t batch_size = 1; batch_size > 0; row_count += batch_size) {
     staged_tables.run_batch(batch, [&] {
-      batch_size = inserter.insert_records({cluster_, task_, batch, evaluator, true}, 1);
+      batch_size = inserter.insert_records({cluster_, task_, batch, evaluator, true}, byte_limit);
     });
   }
   return row_count;

@@ -3,8 +3,11 @@
 #include <random>
 
 #include "common/backoff.h"
+#include "gateway/catalog/foreign_keys.h"
 #include "gateway/catalog/schema_statements.h"
+#include "gateway/catalog/triggers.h"
 #include "gateway/executor/schema_change.h"
+#include "gateway/routine/object_statements.h"
 #include "gateway/session/sql_session.h"
 
 namespace tessdb::gateway {
@@ -72,11 +75,35 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
                                                       std::uint32_t attempt) {
   require_write_access(Role::kAdmin);
   cluster_.refresh_schema(task_);
+  const SqlStatement& statement = invocation.statement;
   Definition definition =
-      translate_definition(invocation.statement.node, cluster_.schema, get_format_context());
-  if (!invocation.ends_transaction || !get_transaction().is_empty() || get_transaction().has_id()) {
+      is_object_definition(statement.node)
+          ? translate_object_definition(statement.tree, statement.node, cluster_.schema,
+                                        get_format_context(), [this] { task_.yield_if_due(); })
+          : translate_definition(statement.node, cluster_.schema, get_format_context(),
+                                 statement.tree->get_sql());
+  const bool is_alone =
+      invocation.ends_transaction && get_transaction().is_empty() &&
+      (!is_object_definition(statement.node) || statement.tree->get_statements().size() == 1);
+  if (get_transaction().has_id() || staged_tables_ || !savepoints_.empty() ||
+      (!is_alone && !settings_.is_enabled(Setting::kAutocommitDdl))) {
     throw_unsupported(definition.command_tag + " in a transaction of several statements",
-                      "Run it alone in autocommit mode.");
+                      "Run it alone in autocommit mode, or set tessdb.autocommit_ddl.");
+  }
+  if (const std::optional<Epoch> epoch = get_transaction().commit_and_restart()) {
+    record_commit(*epoch);
+  }
+  // DROP TABLE leaves the triggers of its table in the catalog.
+  if (const auto* creation =
+          definition.change ? std::get_if<CreateTable>(&*definition.change) : nullptr) {
+    if (const ChangeSqlObjects removal = remove_orphaned_triggers(cluster_.schema);
+        !removal.changes.empty() && !cluster_.schema.get_tables().contains(creation->schema.name)) {
+      if (const TransactionResult result = submit_change(removal, cluster_, task_);
+          result.get_code() != ErrorCode::kConflict) {
+        throw_if_error(result.get_status());
+      }
+      return std::nullopt;
+    }
   }
   if (!definition.change) {
     return skip_definition(invocation, definition.command_tag);
@@ -87,14 +114,16 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
       creation != nullptr && attempt >= kMaxExclusiveNameAttemptCount) {
     creation->exclusive_names.clear();
   }
+  write_audit_record(describe_change(*definition.change));
   std::optional<SqlError> failure;
   try {
-    last_commit_epoch_ = change_schema(*definition.change, cluster_, task_,
-                                       settings_.is_enabled(Setting::kWaitForDurability));
+    record_commit(change_schema(*definition.change, cluster_, task_,
+                                settings_.is_enabled(Setting::kWaitForDurability)));
   } catch (const SqlError& error) {
-    // Another table has got one of its names since the gateway checked them.
+    // Another table has got one of its names, or an object has changed, since the gateway checked.
     if (error.code == sqlstate::kSerializationFailure &&
-        std::holds_alternative<CreateTable>(*definition.change)) {
+        (std::holds_alternative<CreateTable>(*definition.change) ||
+         std::holds_alternative<ChangeSqlObjects>(*definition.change))) {
       return std::nullopt;
     }
     // The errors about the existence of an object are in class 42.
@@ -140,14 +169,26 @@ std::string SqlSession::execute_truncate(const Invocation& invocation) {
   const ParseNode& node = invocation.statement.node;
   cluster_.refresh_schema(task_);
   std::vector<SqlTablePointer> tables;
+  std::set<std::string> names;
   for (const ParseNode& relation : node.get_list("relations")) {
-    tables.push_back(cluster_.schema.resolve_table(relation));
+    names.insert(tables.emplace_back(cluster_.schema.resolve_table(relation))->get_name());
+  }
+  while (const std::string* child = find_other_child(names, cluster_.schema)) {
+    if (node.get_text("behavior") != "DROP_CASCADE") {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot truncate a table that \"{}\" references", *child)
+          .with_hint("Truncate both, or use CASCADE.");
+    }
+    names.insert(tables.emplace_back(cluster_.schema.get_tables().at(*child))->get_name());
+  }
+  for (const std::string& name : names) {
+    write_audit_record(describe_change(TruncateTable{name}));
   }
   if (tables.size() == 1 && invocation.ends_transaction && get_transaction().is_empty() &&
       !get_transaction().has_id()) {
-    last_commit_epoch_ =
+    record_commit(
         change_schema(TruncateTable{tables[0]->get_name(), static_cast<bool>(node["restart_seqs"])},
-                      cluster_, task_, settings_.is_enabled(Setting::kWaitForDurability));
+                      cluster_, task_, settings_.is_enabled(Setting::kWaitForDurability)));
     return "TRUNCATE TABLE";
   }
   if (node["restart_seqs"]) {

@@ -5,6 +5,40 @@
 #include "gateway/session/sql_session.h"
 
 namespace tessdb::gateway {
+namespace {
+
+// A lost epoch is a result, because its error would tell a driver to repeat this transaction.
+std::string wait_until_protected(ClusterContext& cluster, SessionTask& task, Epoch epoch) {
+  const auto status = task.wait_for_callback<Status>([&](auto callback) {
+    cluster.client.wait_until_protected_async(epoch, std::move(callback));
+  });
+  if (status.get_code() == ErrorCode::kAborted || status.get_code() == ErrorCode::kOutcomeUnknown) {
+    return status.get_code() == ErrorCode::kAborted ? "lost" : "unknown";
+  }
+  throw_if_error(status);
+  return "protected";
+}
+
+}  // namespace
+
+void SqlSession::record_commit(Epoch epoch) {
+  last_commit_epoch_ = epoch;
+  may_have_other_client_ = false;
+  settings_.mark_client();
+}
+
+Value SqlSession::get_last_commit_epoch() const {
+  if (may_have_other_client_) {
+    throw SqlError(
+        sqlstate::kObjectNotInPrerequisiteState,
+        "the last commit of this session may be that of another client of a connection pool")
+        .with_hint(
+            "Call tessdb_last_commit_epoch() in the query string that commits, or use SET LOCAL "
+            "tessdb.wait_for_durability. Without a pool, do not set DateStyle between the commit "
+            "and the call.");
+  }
+  return last_commit_epoch_ ? Value(tessdb::to_string(*last_commit_epoch_)) : Value();
+}
 
 Value SqlSession::call_session_function(SessionFunction function, ValueView argument) {
   switch (function) {
@@ -27,21 +61,27 @@ Value SqlSession::call_session_function(SessionFunction function, ValueView argu
     case SessionFunction::kUnlockAll:
       return "";  // Connection pools call it. No session can have an advisory lock.
     case SessionFunction::kTransactionId:
-      require_role(Role::kWrite);
+      require_writer();
       if (staged_tables_) {
         throw_unsupported("tessdb_transaction_id() in a transaction with TRUNCATE or a large COPY");
       }
       return tessdb::to_string(get_transaction().get_or_create_id());
     case SessionFunction::kOutcome:
-      require_role(Role::kWrite);  // It aborts a transaction that has no outcome yet.
+      require_writer();  // It aborts a transaction that has no outcome yet.
       return tessdb::to_string(
           cluster_.call_client<Outcome>(task_, &AsyncClient::get_outcome_async,
                                         get_or_throw(parse_transaction_id(argument.get_string()))));
     case SessionFunction::kLastCommitEpoch:
-      return last_commit_epoch_ ? Value(tessdb::to_string(*last_commit_epoch_)) : Value();
+      return get_last_commit_epoch();
     case SessionFunction::kDurableEpoch:
       return tessdb::to_string(
           cluster_.call_client<Epoch>(task_, &AsyncClient::get_durable_epoch_async));
+    case SessionFunction::kProtectedEpoch:
+      return tessdb::to_string(
+          cluster_.call_client<Epoch>(task_, &AsyncClient::get_protected_epoch_async));
+    case SessionFunction::kWaitUntilProtected:
+      return wait_until_protected(cluster_, task_,
+                                  get_or_throw(parse_epoch(argument.get_string())));
     case SessionFunction::kEpochStatus:
       break;
   }
@@ -52,6 +92,7 @@ Value SqlSession::call_session_function(SessionFunction function, ValueView argu
 
 std::int64_t SqlSession::allocate_sequence_values(const std::string& table,
                                                   const std::string& column, std::size_t count) {
+  require_write_access(identity_.role);  // The plan names the privilege that it needs.
   check_transaction_size(count, 0);
   return cluster_.call_client<std::int64_t>(task_, &AsyncClient::allocate_sequence_values_async,
                                             table, column, static_cast<std::uint32_t>(count));

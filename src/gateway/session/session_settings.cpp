@@ -46,6 +46,7 @@ constexpr SettingInfo kSettings[] = {
     {"default_transaction_read_only", "off", kFlag, true},
     {"extra_float_digits", "1", kChoice, false, "|1|2|3|"},
     {"integer_datetimes", "on", kFixed, true},
+    {"lock_timeout", "0", kDuration},  // Each wait for a lock ends after its lease anyway.
     {"search_path", "public", kFixed, false, "|public|$user,public|"},
     {"server_encoding", "UTF8", kFixed, true},
     {"server_version", "15.0 (tessdb)", kFixed, true},
@@ -55,6 +56,7 @@ constexpr SettingInfo kSettings[] = {
     {"TimeZone", "UTC", kZoneName, true},
     {"transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
     {"transaction_read_only", "off", kFlag},
+    {"tessdb.autocommit_ddl", "off", kFlag},
     {"tessdb.wait_for_durability", "off", kFlag},
 };
 
@@ -208,14 +210,35 @@ void SessionSettings::end_transaction(bool is_committed) {
   has_unreported_changes_ = true;
 }
 
+void SessionSettings::set_date_style(std::string value, Scope scope) {
+  const std::optional<PoolMarker::Marker> marker = PoolMarker::remove_marker(value);
+  set_value(Setting::kDateStyle, value, scope);
+  pool_marker_.record_set(marker.has_value());
+  if (marker) {
+    set_value(Setting::kWaitForDurability, marker->waits_for_durability ? "on" : "off", scope);
+  }
+  if (pool_marker_.is_shared()) {
+    // The pool learns the session's value only from a report.
+    values_[static_cast<std::size_t>(Setting::kDateStyle)].reported.clear();
+  }
+}
+
 void SessionSettings::append_changes(Buffer& output) {
   for (std::size_t index = 0; has_unreported_changes_ && index < values_.size(); ++index) {
     SettingValues& values = values_[index];
-    if (kSettings[index].is_reported && values.reported != values.current) {
-      values.reported = values.current;
+    if (!kSettings[index].is_reported) {
+      continue;
+    }
+    std::string value = values.current;
+    if (static_cast<Setting>(index) == Setting::kDateStyle) {
+      value += pool_marker_.format_marker(
+          {values_[static_cast<std::size_t>(Setting::kWaitForDurability)].after_rollback == "on"});
+    }
+    if (values.reported != value) {
       WireMessage(output, backend::kParameterStatus)
           .add_string(kSettings[index].name)
-          .add_string(values.current);
+          .add_string(value);
+      values.reported = std::move(value);
     }
   }
   has_unreported_changes_ = false;

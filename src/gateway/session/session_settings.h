@@ -5,6 +5,7 @@
 
 #include "common/buffer.h"
 #include "common/time.h"
+#include "gateway/session/pool_marker.h"
 #include "gateway/types/time_zone.h"
 
 namespace tessdb::gateway {
@@ -19,6 +20,7 @@ enum class Setting : std::uint8_t {
   kDefaultReadOnly,
   kExtraFloatDigits,
   kIntegerDatetimes,
+  kLockTimeout,
   kSearchPath,
   kServerEncoding,
   kServerVersion,
@@ -28,6 +30,7 @@ enum class Setting : std::uint8_t {
   kTimeZone,
   kIsolation,
   kReadOnly,
+  kAutocommitDdl,
   kWaitForDurability,
 };
 
@@ -61,6 +64,12 @@ class SessionSettings {
   void restore_access_mode(const SessionSettings& earlier);
   void end_transaction(bool is_committed);
 
+  // Sets a DateStyle that may come from a pool, with the durability that its marker names.
+  void set_date_style(std::string value, Scope scope);
+  [[nodiscard]] const PoolMarker& get_pool_marker() const { return pool_marker_; }
+  void mark_client() { has_unreported_changes_ |= pool_marker_.mark_client(); }
+  void clear_client_mark() { pool_marker_.clear_mark(); }
+
   // Appends a ParameterStatus message for each reported setting that changed since the last call.
   void append_changes(Buffer& output);
 
@@ -74,6 +83,7 @@ class SessionSettings {
   };
 
   std::array<SettingValues, static_cast<std::size_t>(Setting::kWaitForDurability) + 1> values_;
+  PoolMarker pool_marker_;
   NamedTimeZone time_zone_;  // Caches the result of get_time_zone.
   bool has_run_query_ = false;
   bool has_savepoint_ = false;

@@ -8,8 +8,10 @@
 
 #include "gateway/catalog/asyncpg_catalog.h"
 #include "gateway/catalog/psql_catalog.h"
-#include "gateway/executor/padding_scan.h"
+#include "gateway/executor/attempt_policy.h"
 #include "gateway/memory_growth.h"
+#include "gateway/planner/plan_cache.h"
+#include "gateway/routine/routine_runner.h"
 #include "io/poller.h"
 #include "security/user_store.h"
 
@@ -19,11 +21,9 @@ namespace {
 constexpr Duration kRetryDuration = 10s;
 constexpr std::size_t kMaxInlineSqlSize = 32 * kKiB;
 constexpr int kImmediateRetryCount = 20;
+constexpr int kMinLargeAttemptCount = 3;
 // After conflicts for this long, a statement falls back to AccessPolicy::kRangeWrite.
 constexpr Duration kRangeWriteDelay = 100ms;
-// A write without that fallback excludes the gateway's other writers for this many attempts. The
-// first ones can conflict with commits that are in flight already.
-constexpr int kExclusiveAttemptCount = 4;
 
 bool ends_failed_block(const ParseNode& statement) {
   const std::string_view kind =
@@ -35,7 +35,7 @@ bool ends_failed_block(const ParseNode& statement) {
 // Returns false for a lost connection, a conflict, a lack of resources and an interruption.
 bool can_depend_on_schema(const SqlError& error) {
   constexpr std::array<std::string_view, 4> kIndependentClasses = {"08", "40", "53", "57"};
-  return std::ranges::count(kIndependentClasses, error.code.substr(0, 2)) == 0;
+  return error.is_raised || std::ranges::count(kIndependentClasses, error.code.substr(0, 2)) == 0;
 }
 
 // Each byte counts as a token, unless it is a space or continues a word.
@@ -57,7 +57,7 @@ std::size_t estimate_parser_bytes(std::string_view sql) {
 // on another thread, and only one at a time.
 std::shared_ptr<const ParseTree> SqlSession::parse_sql(std::string_view sql) {
   if (sql.size() <= kMaxInlineSqlSize) {
-    return std::make_shared<const ParseTree>(sql);
+    return cluster_.plans->parse_sql(sql);
   }
   std::packaged_task<std::shared_ptr<const ParseTree>()> parse([sql] {
     static std::mutex mutex;
@@ -202,15 +202,16 @@ std::shared_ptr<const Plan> SqlSession::build_plan(const SqlStatement& statement
   };
   while (!staged_tables_) {
     std::shared_ptr<const Plan> plan = plan_with_schema(cluster_.schema);
-    if (!plan->has_unknown_padding ||
-        std::ranges::none_of(plan->tables, [&](const SqlTablePointer& table) {
-          return table->has_unknown_padding() && scan_char_padding(table, cluster_.client, task_);
-        })) {
+    if (!cluster_.wait_for_char_migration(task_, plan->tables)) {
       return plan;
     }
   }
   std::shared_ptr<const Plan> plan = plan_with_schema(staged_tables_->make_schema());
   for (const SqlTablePointer& table : plan->tables) {
+    if (table == cluster_.schema.get_object_table()) {
+      throw_unsupported(
+          "a function or a FOREIGN KEY in a transaction with TRUNCATE or a large COPY");
+    }
     if (!staged_tables_->is_staged(*table)) {
       throw_unsupported(fmt::format(
           "access to \"{}\" in a transaction with TRUNCATE or a large COPY of another table",
@@ -218,6 +219,34 @@ std::shared_ptr<const Plan> SqlSession::build_plan(const SqlStatement& statement
     }
   }
   return plan;
+}
+
+std::shared_ptr<const Plan> SqlSession::find_or_build_plan(SqlStatement& statement,
+                                                           absl::TimeZone zone) {
+  const std::vector<SqlType>& types =
+      statement.is_confirmed ? statement.parameter_types : statement.declared_types;
+  const bool is_shareable = !staged_tables_ && statement.literal_context.value().zone == zone;
+  if (std::shared_ptr<const Plan> plan =
+          is_shareable ? cluster_.plans->find_plan(*statement.tree, types, zone) : nullptr;
+      plan && cluster_.schema.are_current(plan->tables)) {
+    return plan;
+  }
+  for (bool is_schema_fresh = false;; is_schema_fresh = true) {
+    try {
+      const std::int64_t previous_growth = get_memory_growth();
+      std::shared_ptr<const Plan> plan = build_plan(statement, AccessPolicy::kAny);
+      plan->byte_count = std::max<std::int64_t>(get_memory_growth() - previous_growth, 0);
+      if (is_shareable) {
+        cluster_.plans->store_plan(*statement.tree, types, zone, plan);
+      }
+      return plan;
+    } catch (const SqlError&) {
+      if (is_schema_fresh) {
+        throw;
+      }
+    }
+    cluster_.refresh_schema(task_);
+  }
 }
 
 void SqlSession::update_plan(SqlStatement& statement) {
@@ -230,8 +259,7 @@ void SqlSession::update_plan(SqlStatement& statement) {
       std::ranges::all_of(statement.plan->tables, [&](const auto& table) {
         return cluster_.schema.is_current(*table) && !table->is_staged();
       });
-  if (has_current_tables && !statement.plan->has_unknown_padding &&
-      (time.is_utc() || !statement.plan->assumes_utc)) {
+  if (has_current_tables && (time.is_utc() || !statement.plan->assumes_utc)) {
     return;
   }
   // As in PostgreSQL, only a change of its tables makes a statement parse its literals again.
@@ -240,20 +268,7 @@ void SqlSession::update_plan(SqlStatement& statement) {
     statement.literal_context = time;
   }
   const bool is_explained = statement.node.get_type() == "ExplainStmt";
-  std::shared_ptr<const Plan> plan;
-  for (bool is_schema_fresh = false;; is_schema_fresh = true) {
-    try {
-      const std::int64_t previous_growth = get_memory_growth();
-      plan = build_plan(statement, AccessPolicy::kAny);
-      statement.plan_bytes = std::max<std::int64_t>(get_memory_growth() - previous_growth, 0);
-      break;
-    } catch (const SqlError&) {
-      if (is_schema_fresh) {
-        throw;
-      }
-    }
-    cluster_.refresh_schema(task_);
-  }
+  std::shared_ptr<const Plan> plan = find_or_build_plan(statement, time.zone);
   if (is_explained) {
     statement.columns = {{"QUERY PLAN"}};
   } else if (const Query& query = plan->get_main_query();
@@ -274,7 +289,9 @@ void SqlSession::update_plan(SqlStatement& statement) {
 
 SqlTransaction& SqlSession::get_transaction() {
   if (!transaction_) {
-    transaction_.emplace(cluster_, task_);
+    // A user who cannot write must not delay those who can.
+    transaction_.emplace(cluster_, task_,
+                         may_write(identity_.role, identity_.grants) ? &leases_ : nullptr);
   }
   transaction_->set_waits_for_durability(settings_.is_enabled(Setting::kWaitForDurability));
   return *transaction_;
@@ -285,14 +302,14 @@ void SqlSession::end_transaction(bool commits) {
   savepoints_.clear();
   if (staged_tables_ && commits) {
     staged_tables_->commit_batch(get_transaction());
-    last_commit_epoch_ =
-        staged_tables_->publish_tables(settings_.is_enabled(Setting::kWaitForDurability));
+    record_commit(
+        staged_tables_->publish_tables(settings_.is_enabled(Setting::kWaitForDurability)));
   } else if (transaction_ && commits) {
     transaction_->begin_statement(false);
     get_transaction().commit();
   }
   if (transaction_ && transaction_->get_commit_epoch()) {
-    last_commit_epoch_ = transaction_->get_commit_epoch();
+    record_commit(transaction_->get_commit_epoch().value());
   }
   transaction_.reset();
   staged_tables_.reset();
@@ -314,6 +331,12 @@ void SqlSession::require_write_access(Role role) const {
   }
 }
 
+void SqlSession::require_writer() const {
+  if (!may_write(identity_.role, identity_.grants)) {
+    require_role(Role::kWrite);
+  }
+}
+
 // A plan can yield rows or an error without a request, and so without a check of its schema
 // version.
 std::uint64_t SqlSession::run_confirmed_plan(SqlStatement& statement, const Plan& plan,
@@ -329,7 +352,7 @@ std::uint64_t SqlSession::run_confirmed_plan(SqlStatement& statement, const Plan
   std::exception_ptr failure;
   try {
     row_count = run(plan, context, [&](RowView row) {
-      transaction.confirm_tables();
+      transaction.confirm_results();
       sink(row);
     });
   } catch (const SqlError& error) {
@@ -338,7 +361,7 @@ std::uint64_t SqlSession::run_confirmed_plan(SqlStatement& statement, const Plan
     }
     failure = std::current_exception();
   }
-  transaction.confirm_tables();
+  transaction.confirm_results();
   if (failure) {
     std::rethrow_exception(failure);
   }
@@ -348,10 +371,10 @@ std::uint64_t SqlSession::run_confirmed_plan(SqlStatement& statement, const Plan
 // A statement can start again after a conflict as long as the client has seen nothing that the
 // conflict invalidates, which includes every autocommit statement.
 std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink sink,
-                                           PlanRunner run) {
+                                           PlanRunner run, bool is_repeatable) {
   SqlTransaction& transaction = get_transaction();
   const bool is_first = transaction.is_empty();
-  bool has_sent_row = false;
+  bool has_sent_row = !is_repeatable;
   const auto send_row = [&](RowView row) {
     if (!transaction.get_commit_epoch()) {
       task_.yield_periodically();
@@ -360,35 +383,43 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     sink(row);
   };
   const TimePoint start_time = read_clock();
-  AccessPolicy policy = AccessPolicy::kAny;
-  std::optional<int> last_exclusive_attempt;
-  const absl::Cleanup end_exclusion = [&] { transaction.admit_writers(); };
+  AttemptPolicy policy;
+  policy.prepare_retry(std::nullopt, !is_repeatable);
+  const auto check_writable = [this] { require_write_access(Role::kRestricted); };
+  RoutineRunner routines(identity_.role, identity_.grants, check_writable);
   for (int attempt = 0;; ++attempt) {
     update_plan(invocation.statement);
-    const std::shared_ptr<const Plan> plan = policy == AccessPolicy::kAny
-                                                 ? invocation.statement.plan
-                                                 : build_plan(invocation.statement, policy);
-    if (plan->has_write()) {
-      require_write_access(Role::kWrite);
-    } else if (plan->locks_rows() && !plan->tables.empty()) {
-      require_write_access(Role::kRead);
+    std::shared_ptr<const Plan> plan = invocation.statement.plan;
+    while (policy.choose_next_access(*plan)) {
+      plan = build_plan(invocation.statement, policy.get_access());
     }
+    routines.check_access(*plan);
+    routines.take_notices();
     ExpressionEvaluator evaluator(*this, invocation.parameters);
     const ExecutionContext context{cluster_,
                                    task_,
                                    transaction,
                                    evaluator,
                                    invocation.ends_transaction,
-                                   invocation.ends_transaction && is_first,
-                                   identity_.role >= Role::kWrite};
-    bool is_starved = false;
+                                   invocation.ends_transaction && is_first && !policy.is_large(),
+                                   may_write(identity_.role, identity_.grants),
+                                   &routines,
+                                   !invocation.ends_transaction && is_first && !policy.is_large() &&
+                                       !transaction.can_outlive_error() && !staged_tables_};
     try {
-      return run_confirmed_plan(invocation.statement, *plan, context, send_row, run);
+      const auto size_guard = transaction.set_statement_size(policy.get_size());
+      const std::uint64_t row_count =
+          run_confirmed_plan(invocation.statement, *plan, context, send_row, run);
+      send_routine_notices(invocation, routines);
+      return row_count;
     } catch (const SqlError& error) {
       const bool is_conflict = is_first ? error.code == sqlstate::kSerializationFailure
                                         : dynamic_cast<const StatementConflict*>(&error) != nullptr;
       const Duration elapsed = read_clock() - start_time;
-      bool has_fallback = error.code == sqlstate::kProgramLimitExceeded && plan->fallback;
+      const bool exceeds_limit = error.code == sqlstate::kProgramLimitExceeded;
+      const bool becomes_large = exceeds_limit && plan->may_write() && !policy.is_large() &&
+                                 transaction.can_enlarge_statement();
+      bool has_fallback = exceeds_limit && plan->fallback;
       if (plan->fallback == AccessPolicy::kNoIndex) {
         has_fallback &= is_single_read(*plan, context);
       } else if (plan->fallback == AccessPolicy::kRangeWrite) {
@@ -396,24 +427,28 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
         has_fallback =
             savepoints_.empty() && (has_fallback || (is_conflict && elapsed > kRangeWriteDelay));
       }
-      if (!(is_conflict || has_fallback) || has_sent_row || transaction.has_used_id() ||
-          elapsed > kRetryDuration) {
+      // A large statement can take that long by itself. Its first retry makes its competitors wait.
+      const bool has_time = elapsed <= kRetryDuration || becomes_large ||
+                            (policy.is_large() && attempt < kMinLargeAttemptCount);
+      if (!(is_conflict || has_fallback || becomes_large) || error.is_raised || has_sent_row ||
+          transaction.has_used_id() || !has_time) {
+        send_routine_notices(invocation, routines);
         throw;
       }
-      policy = has_fallback ? *plan->fallback : policy;
-      is_starved = !has_fallback && elapsed > kRangeWriteDelay && plan->has_write();
-    }
-    if (attempt == last_exclusive_attempt) {
-      transaction.admit_writers();
-    } else if (is_starved &&
-               // Without another turn, it would lose to each later statement that has one.
-               (!last_exclusive_attempt ||
-                (attempt > *last_exclusive_attempt && cluster_.row_locks.has_write_exclusions()))) {
-      transaction.exclude_writers(plan->list_range_tables());
-      last_exclusive_attempt = attempt + kExclusiveAttemptCount;
+      policy.prepare_retry(has_fallback ? plan->fallback : std::nullopt, becomes_large);
     }
     transaction.discard_statement();
     task_.sleep_for(attempt < kImmediateRetryCount ? 0ms : 1ms);
+  }
+}
+
+void SqlSession::send_routine_notices(const Invocation& invocation, RoutineRunner& routines) const {
+  for (const auto& [severity, content] : routines.take_notices()) {
+    if (severity == "INFO") {
+      invocation.channel.send_notice(severity, content);
+    } else {
+      send_notice(invocation, severity == "WARNING", content);
+    }
   }
 }
 
@@ -429,6 +464,10 @@ std::string SqlSession::execute_query(const Invocation& invocation) {
         context.evaluator.set_parameters(invocation.channel.update_parameters());
         return execute_plan(plan, context, sink);
       });
+  if (const std::string_view type = invocation.statement.node.get_type();
+      type == "CallStmt" || type == "DoStmt") {
+    return type == "DoStmt" ? "DO" : "CALL";
+  }
   return kTagPrefixes[static_cast<std::size_t>(invocation.statement.plan->get_main_query().kind)] +
          std::to_string(row_count);
 }

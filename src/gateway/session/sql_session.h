@@ -9,6 +9,7 @@
 namespace tessdb::gateway {
 
 class CopyReader;
+class RoutineRunner;
 
 struct SqlStatement {
   std::shared_ptr<const ParseTree> tree;
@@ -22,7 +23,6 @@ struct SqlStatement {
   bool is_confirmed = false;
   std::optional<FormatContext> literal_context{};  // In which the plan has parsed the literals.
   std::shared_ptr<const Plan> plan{};
-  std::size_t plan_bytes = 0;
 };
 
 // The connection, as the execution of one statement sees it.
@@ -52,6 +52,8 @@ struct SessionIdentity {
   std::string database;
   Role role = Role::kRead;
   std::int32_t process_id = 0;
+  std::string host{};
+  Grants grants{};
 };
 
 // Runs the statements of one connection and tracks its transaction. Statements outside BEGIN and
@@ -81,7 +83,10 @@ class SqlSession final : public SessionContext {
   std::string prefetch_query(SqlStatement& statement, const std::vector<Value>& parameters,
                              StatementChannel& channel);
   void finish_batch();
+  void set_grants(Grants grants) { identity_.grants = std::move(grants); }
   void fail_transaction();
+  // Call it for each ReadyForQuery without a transaction, at which a pool takes the session back.
+  void release_client() { may_have_other_client_ |= settings_.get_pool_marker().is_shared(); }
   // Call it once the results of the last commit are formatted.
   void resume_memory_checks() { task_.set_memory_checks(true); }
   // Throws 25P02 if the transaction has failed, unless `statement` ends that state.
@@ -92,6 +97,7 @@ class SqlSession final : public SessionContext {
   [[nodiscard]] std::uint64_t get_last_savepoint_number() const { return last_savepoint_number_; }
   [[nodiscard]] SessionSettings& get_settings() { return settings_; }
   FormatContext get_format_context() override;
+  Timestamp read_cluster_clock() override { return cluster_.client.get_cluster_time(); }
 
  private:
   struct Invocation {
@@ -114,17 +120,24 @@ class SqlSession final : public SessionContext {
   // sql_session.cpp
   void begin_statement(const SqlStatement& statement);
   std::shared_ptr<const Plan> build_plan(const SqlStatement& statement, AccessPolicy policy);
+  std::shared_ptr<const Plan> find_or_build_plan(SqlStatement& statement, absl::TimeZone zone);
   void update_plan(SqlStatement& statement);
   SqlTransaction& get_transaction();
   void end_transaction(bool commits);
   void require_role(Role role) const;
   void require_write_access(Role role) const;
+  void require_writer() const;
   std::uint64_t run_confirmed_plan(SqlStatement& statement, const Plan& plan,
                                    const ExecutionContext& context, RowSink sink, PlanRunner run);
-  std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink, PlanRunner run);
+  // Unless it `is_repeatable`, the statement runs once, as a large one.
+  std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink, PlanRunner run,
+                                 bool is_repeatable = true);
+  void send_routine_notices(const Invocation& invocation, RoutineRunner& routines) const;
   std::string execute_query(const Invocation& invocation);
 
   // session_functions.cpp
+  void record_commit(Epoch epoch);
+  [[nodiscard]] Value get_last_commit_epoch() const;
   Value call_session_function(SessionFunction function, ValueView argument) override;
   std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
                                         std::size_t count) override;
@@ -134,6 +147,10 @@ class SqlSession final : public SessionContext {
   std::string execute_savepoint_command(std::string_view kind, const std::string& name,
                                         StatementChannel& channel);
   void set_transaction_modes(const std::vector<ParseNode>& modes, bool sets_defaults);
+
+  // access_statements.cpp
+  std::string execute_grant(const Invocation& invocation);
+  void write_audit_record(std::string_view action) const;
 
   // definition_statements.cpp
   std::string execute_definition(const Invocation& invocation);
@@ -158,6 +175,7 @@ class SqlSession final : public SessionContext {
   std::string execute_utility(const Invocation& invocation);
   std::string execute_vacuum(const Invocation& invocation);
   std::string execute_explain(const Invocation& invocation);
+  void set_setting(Setting setting, const std::string& value, SessionSettings::Scope scope);
   std::string execute_set(const Invocation& invocation);
   std::string execute_show(const Invocation& invocation);
   std::string execute_deallocate(const Invocation& invocation);
@@ -172,11 +190,13 @@ class SqlSession final : public SessionContext {
   SessionIdentity identity_;
   SessionSettings settings_;
   State state_ = State::kIdle;
+  TransactionLeases leases_{cluster_.client};
   std::optional<SqlTransaction> transaction_;
   std::optional<StagedTables> staged_tables_;
   std::vector<Savepoint> savepoints_;
   std::uint64_t last_savepoint_number_ = 0;
   std::optional<Epoch> last_commit_epoch_;
+  bool may_have_other_client_ = false;  // Than the one whose commit that was.
 };
 
 }  // namespace tessdb::gateway

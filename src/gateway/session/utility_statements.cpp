@@ -4,6 +4,8 @@
 #include "gateway/catalog/psql_catalog.h"
 #include "gateway/catalog/schema_statements.h"
 #include "gateway/planner/plan_description.h"
+#include "gateway/routine/object_statements.h"
+#include "gateway/routine/program_execution.h"
 #include "gateway/session/sql_session.h"
 
 namespace tessdb::gateway {
@@ -11,12 +13,20 @@ namespace {
 
 using Scope = SessionSettings::Scope;
 
+// Schemas install these extensions for functions that are built in here.
+bool is_builtin_extension(const ParseNode& statement) {
+  constexpr std::array<std::string_view, 3> kNames = {"plpgsql", "pgcrypto", "uuid-ossp"};
+  return statement.get_type() == "CreateExtensionStmt" &&
+         std::ranges::count(kNames, statement.get_text("extname")) > 0;
+}
+
 }  // namespace
 
 std::string SqlSession::execute_utility(const Invocation& invocation) {
   static constexpr std::pair<std::string_view, std::string (SqlSession::*)(const Invocation&)>
       kHandlers[] = {{"TransactionStmt", &SqlSession::execute_transaction_control},
                      {"TruncateStmt", &SqlSession::execute_truncate},
+                     {"GrantStmt", &SqlSession::execute_grant},
                      {"VacuumStmt", &SqlSession::execute_vacuum},
                      {"VariableSetStmt", &SqlSession::execute_set},
                      {"VariableShowStmt", &SqlSession::execute_show},
@@ -32,8 +42,14 @@ std::string SqlSession::execute_utility(const Invocation& invocation) {
       return (this->*handler)(invocation);
     }
   }
-  if (is_definition(invocation.statement.node)) {
+  if (is_definition(invocation.statement.node) || is_object_definition(invocation.statement.node)) {
     return execute_definition(invocation);
+  }
+  if (is_builtin_extension(invocation.statement.node)) {
+    return "CREATE EXTENSION";
+  }
+  if (invocation.statement.node.get_type() == "CommentStmt") {
+    return "COMMENT";  // There is no system catalog that could return it.
   }
   invocation.statement.node.reject_node();
 }
@@ -46,7 +62,11 @@ std::string SqlSession::execute_explain(const Invocation& invocation) {
   }
   cluster_.refresh_schema(task_);
   update_plan(invocation.statement);
-  for (const std::string& line : describe_plan(*invocation.statement.plan)) {
+  const std::shared_ptr<const Plan> plan = invocation.statement.plan;
+  std::vector<std::string> lines = describe_plan(*plan);
+  std::ranges::move(describe_requests(*plan, get_format_context(), cluster_, task_),
+                    std::back_inserter(lines));
+  for (const std::string& line : lines) {
     const ValueView value = line;
     invocation.channel.send_row({&value, 1});
   }
@@ -63,6 +83,18 @@ std::string SqlSession::execute_vacuum(const Invocation& invocation) {
   return invocation.statement.node["is_vacuumcmd"] ? "VACUUM" : "ANALYZE";
 }
 
+void SqlSession::set_setting(Setting setting, const std::string& value, Scope scope) {
+  if (setting == Setting::kDateStyle) {
+    settings_.set_date_style(value, scope);
+    may_have_other_client_ |= last_commit_epoch_.has_value();
+    return;
+  }
+  settings_.set_value(setting, value, scope);
+  if (setting == Setting::kWaitForDurability && scope == Scope::kSession) {
+    settings_.mark_client();
+  }
+}
+
 std::string SqlSession::execute_set(const Invocation& invocation) {
   const ParseNode& node = invocation.statement.node;
   const std::string_view kind = node.get_text("kind");
@@ -73,8 +105,8 @@ std::string SqlSession::execute_set(const Invocation& invocation) {
     for (const ParseNode& argument : node.get_list("args")) {
       values.push_back(argument.get_constant_text());
     }
-    settings_.set_value(SessionSettings::resolve_name(name),
-                        fmt::format("{}", fmt::join(values, ", ")), scope);
+    set_setting(SessionSettings::resolve_name(name), fmt::format("{}", fmt::join(values, ", ")),
+                scope);
   } else if (kind == "VAR_SET_DEFAULT" || kind == "VAR_RESET") {
     settings_.reset_value(SessionSettings::resolve_name(name), scope);
   } else if (kind == "VAR_RESET_ALL") {
@@ -113,6 +145,8 @@ std::string SqlSession::execute_discard(const Invocation& invocation) {
   invocation.channel.close_statements("");
   settings_.reset_all();
   last_commit_epoch_.reset();
+  may_have_other_client_ = false;
+  settings_.clear_client_mark();
   return "DISCARD ALL";
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Arrays exist only in the gateway, as the operand of ANY and ALL. They have one dimension. An
+// Arrays exist only in the gateway. They have one dimension. An
 // array is a value of type bytes that holds its encoded elements.
 
 #include <vector>
@@ -15,6 +15,15 @@ inline void check_array_size(std::size_t element_count) {
   if (element_count > kMaxElementCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "the array has more than {} elements",
                    kMaxElementCount);
+  }
+}
+
+// For the values that the gateway computes.
+inline void check_value_size(std::size_t byte_count) {
+  constexpr std::size_t kMaxValueSize = 64 << 20;
+  if (byte_count > kMaxValueSize) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "a value has more than {} bytes",
+                   kMaxValueSize);
   }
 }
 

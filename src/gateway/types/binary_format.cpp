@@ -17,6 +17,7 @@ constexpr std::int64_t kEpochDays = 10'957;
 constexpr std::int64_t kEpochMicroseconds = kEpochDays * kMicrosecondsPerDay;
 constexpr std::size_t kNumericGroupSize = 4;  // Decimal digits.
 constexpr std::uint16_t kNumericNegativeSign = 0x4000;
+constexpr std::string_view kJsonbVersion = "\1";
 constexpr std::uint8_t kFamilyIpv4 = 2;
 constexpr std::uint8_t kFamilyIpv6 = 3;
 
@@ -146,6 +147,35 @@ Value read_array(SqlType type, WireReader reader) {
   return make_array(elements);
 }
 
+// Appends an array or a record.
+void append_binary_list(Buffer& output, const SqlType& type, ValueView list) {
+  const std::vector<Value> elements = list_elements(list);
+  if (type.is_array) {
+    append_integer<std::uint32_t>(output, elements.empty() ? 0 : 1);
+    append_integer<std::uint32_t>(output, std::ranges::any_of(elements, &Value::is_null));
+    append_integer<std::uint32_t>(output, type.get_info().oid);
+  }
+  if (!type.is_array || !elements.empty()) {
+    append_integer<std::uint32_t>(output, elements.size());
+  }
+  if (type.is_array && !elements.empty()) {
+    append_integer<std::uint32_t>(output, 1);  // The lower bound.
+  }
+  Buffer bytes;
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    const SqlType element_type = type.is_array ? type.id : type.row_type->fields[index].type;
+    if (!type.is_array) {
+      append_integer<std::uint32_t>(output, element_type.get_oid());
+    }
+    bytes.clear();
+    if (!elements[index].is_null()) {
+      append_binary_value(bytes, element_type, elements[index]);
+    }
+    append_integer<std::uint32_t>(output, elements[index].is_null() ? UINT32_MAX : bytes.size());
+    output.append(bytes.get_view());
+  }
+}
+
 }  // namespace
 
 Value parse_binary_value(SqlType type, ByteView bytes) {
@@ -173,7 +203,13 @@ Value parse_binary_value(SqlType type, ByteView bytes) {
     case SqlTypeId::kNumeric:
       return read_numeric(reader);
     case SqlTypeId::kBytea:
+    case SqlTypeId::kUuid:
       return Bytes{bytes};
+    case SqlTypeId::kJsonb:
+      if (!bytes.starts_with(kJsonbVersion)) {
+        throw_invalid_binary(type);
+      }
+      return parse_text_value(type, bytes.substr(1), {});
     case SqlTypeId::kInet:
       return read_inet(reader);
     case SqlTypeId::kDate:
@@ -185,6 +221,9 @@ Value parse_binary_value(SqlType type, ByteView bytes) {
       return Interval{reader.read_integer<std::int64_t>(), reader.read_integer<std::int32_t>(),
                       reader.read_integer<std::int32_t>()}
           .encode_value();
+    case SqlTypeId::kJson:
+    case SqlTypeId::kVoid:
+    case SqlTypeId::kRecord:
     case SqlTypeId::kUnknown:
     case SqlTypeId::kVarchar:
     case SqlTypeId::kChar:
@@ -195,6 +234,9 @@ Value parse_binary_value(SqlType type, ByteView bytes) {
 }
 
 void append_binary_value(Buffer& output, SqlType type, ValueView value) {
+  if (type.is_array) {
+    return append_binary_list(output, type, value);
+  }
   if (value.get_type() != type.get_info().value_type) {
     throw SqlError(sqlstate::kInternalError, "a value has type {}; expected {}",
                    tessdb::to_string(value.get_type()), to_string(type));
@@ -219,9 +261,21 @@ void append_binary_value(Buffer& output, SqlType type, ValueView value) {
           output, std::bit_cast<std::uint32_t>(static_cast<float>(value.get_double())));
     case SqlTypeId::kNumeric:
       return append_numeric(output, value.get_string());
+    case SqlTypeId::kJsonb:
+      output.append(kJsonbVersion);
+      [[fallthrough]];
+    case SqlTypeId::kJson:
     case SqlTypeId::kBytea:
-    case SqlTypeId::kInterval:
+    case SqlTypeId::kUuid:
       return output.append(value.get_string());
+    case SqlTypeId::kInterval:
+      append_integer<std::int64_t>(output, Interval::decode_value(value).microseconds);
+      append_integer<std::int32_t>(output, Interval::decode_value(value).days);
+      return append_integer<std::int32_t>(output, Interval::decode_value(value).months);
+    case SqlTypeId::kRecord:
+      return append_binary_list(output, type, value);
+    case SqlTypeId::kVoid:
+      return;
     case SqlTypeId::kInet:
       return append_inet(output, value.get_string());
     case SqlTypeId::kDate:

@@ -44,5 +44,6 @@ std::string format_datetime(SqlType type, ValueView value, absl::TimeZone zone);
 // Accepts a name with a slash, "UTC", "GMT" or "Z". Abbreviations are ambiguous.
 absl::TimeZone parse_zone_name(std::string_view name);
 Interval parse_interval(std::string_view text);
+std::string format_interval(Interval interval);
 
 }  // namespace tessdb::gateway

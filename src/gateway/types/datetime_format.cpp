@@ -164,6 +164,32 @@ absl::TimeZone parse_zone_name(std::string_view name) {
   throw SqlError(sqlstate::kInvalidParameterValue, "time zone \"{:.100}\" not recognized", name);
 }
 
+std::string format_interval(Interval interval) {
+  std::vector<std::string> parts;
+  bool follows_negative_part = false;
+  const auto get_sign = [&](bool is_negative) {
+    return std::exchange(follows_negative_part, is_negative) && !is_negative ? "+" : "";
+  };
+  for (const auto& [count, unit] :
+       {std::pair(interval.months / 12, "year"), std::pair(interval.months % 12, "mon"),
+        std::pair(interval.days, "day")}) {
+    if (count != 0) {
+      parts.push_back(
+          fmt::format("{}{} {}{}", get_sign(count < 0), count, unit, count == 1 ? "" : "s"));
+    }
+  }
+  if (interval.microseconds != 0 || parts.empty()) {
+    const bool is_negative = interval.microseconds < 0;
+    const __int128 magnitude = __int128{interval.microseconds} * (is_negative ? -1 : 1);
+    const __int128 seconds = magnitude / kMicrosecondsPerSecond;
+    std::string fraction = fmt::format(".{:06}", magnitude % kMicrosecondsPerSecond);
+    fraction.erase(fraction.find_last_not_of(".0") + 1);
+    parts.push_back(fmt::format("{}{:02}:{:02}:{:02}{}", is_negative ? "-" : get_sign(false),
+                                seconds / 3600, seconds / 60 % 60, seconds % 60, fraction));
+  }
+  return fmt::format("{}", fmt::join(parts, " "));
+}
+
 Interval parse_interval(std::string_view text) {
   TimeScanner scanner(text);
   Interval total;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/sql_error.h"
+
 namespace tessdb::gateway {
 namespace {
 
@@ -33,10 +35,15 @@ constexpr auto kTypes = std::to_array<SqlTypeInfo>({
      ValueType::kTimestamp, Variant::kLocalTimestamp},
     {"timestamptz", "timestamp with time zone", 1184, 1185, 8, Category::kTime,
      ValueType::kTimestamp},
+    {"uuid", "uuid", 2950, 2951, 16, Category::kUuid, ValueType::kBytes},
+    {"json", "json", 114, 199, -1, Category::kJson, ValueType::kText},
+    {"jsonb", "jsonb", 3802, 3807, -1, Category::kJson, ValueType::kText},
     {"interval", "interval", 1186, 1187, 16, Category::kInterval, ValueType::kBytes},
+    {"void", "void", 2278, 0, 4, Category::kVoid, ValueType::kText},
+    {"record", "record", 2249, 0, -1, Category::kRecord, ValueType::kBytes},
 });
 // clang-format on
-static_assert(kTypes.size() == static_cast<std::size_t>(SqlTypeId::kInterval) + 1);
+static_assert(kTypes.size() == static_cast<std::size_t>(SqlTypeId::kRecord) + 1);
 
 // PostgreSQL adds the size of a value's header to most type modifiers.
 constexpr std::int32_t kHeaderSize = 4;
@@ -61,6 +68,27 @@ SqlType::SqlType(const ColumnType& column_type)
   scale = column_type.modifier.scale;
 }
 
+// The limits bound the recursion over a type, which a loop could otherwise nest without end.
+SqlType::SqlType(RowType definition) : SqlType(SqlTypeId::kRecord) {
+  constexpr std::size_t kMaxTotalFieldCount = 1664;
+  constexpr std::size_t kNestedRecordWeight = 100;
+  definition.total_field_count = 0;
+  for (const OutputColumn& field : definition.fields) {
+    definition.total_field_count +=
+        field.type.row_type ? field.type.row_type->total_field_count + kNestedRecordWeight : 1;
+  }
+  if (definition.total_field_count > kMaxTotalFieldCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "a record has more than {} fields or {} nested records", kMaxTotalFieldCount,
+                   kMaxTotalFieldCount / kNestedRecordWeight);
+  }
+  row_type = std::make_shared<const RowType>(std::move(definition));
+}
+
+bool SqlType::has_same_fields(const SqlType& other) const {
+  return row_type && other.row_type && row_type->fields == other.row_type->fields;
+}
+
 const SqlTypeInfo& SqlType::get_info() const { return kTypes[static_cast<std::size_t>(id)]; }
 
 ColumnType SqlType::get_column_type() const {
@@ -76,8 +104,24 @@ std::int32_t SqlType::get_typmod() const {
   return modifier + (get_category() == Category::kTime ? 0 : kHeaderSize);
 }
 
+void EnumType::check_label(std::string_view text) const {
+  if (std::ranges::find(labels, text) == labels.end()) {
+    throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"",
+                   name, text);
+  }
+}
+
+SqlType make_enum_type(EnumType definition) {
+  SqlType type = SqlTypeId::kText;
+  type.enum_type = std::make_shared<const EnumType>(std::move(definition));
+  return type;
+}
+
 std::string to_string(SqlType type) {
-  std::string name(type.get_info().display_name);
+  if (type.enum_type) {
+    return type.enum_type->name;
+  }
+  std::string name(type.row_type ? type.row_type->name : type.get_info().display_name);
   if (type.precision) {
     name.insert(std::min(name.find(" with"), name.size()),
                 type.id == SqlTypeId::kNumeric ? fmt::format("({},{})", *type.precision, type.scale)

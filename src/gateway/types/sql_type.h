@@ -1,7 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tessdb/value.h"
 
@@ -25,7 +27,13 @@ enum class SqlTypeId : std::uint8_t {
   kDate,
   kTimestamp,
   kTimestampTz,
+  // The cluster stores these three as bytes and text. An annotation of the column names the type.
+  kUuid,
+  kJson,
+  kJsonb,     // In the form in which PostgreSQL prints it.
   kInterval,  // See datetime.h.
+  kVoid,
+  kRecord,  // Encoded like an array of its fields.
 };
 
 enum class TypeCategory : std::uint8_t {
@@ -36,8 +44,12 @@ enum class TypeCategory : std::uint8_t {
   kBytes,
   kNetwork,
   kTime,
+  kUuid,
+  kJson,
   kInterval,
   kArray,  // See array_value.h.
+  kVoid,
+  kRecord,
 };
 
 struct SqlTypeInfo {
@@ -51,11 +63,31 @@ struct SqlTypeInfo {
   TypeVariant variant = TypeVariant::kDefault;
 };
 
+struct RowType;
+
+// Its values are text, to which it converts implicitly.
+struct EnumType {
+  static constexpr bool kIsExtensible = true;
+
+  // Throws 22P02 unless `text` is a label.
+  void check_label(std::string_view text) const;
+
+  std::string name;
+  std::vector<std::string> labels;  // In ascending order.
+};
+
 struct SqlType {
   SqlType(SqlTypeId id = SqlTypeId::kUnknown, bool is_array = false) : id(id), is_array(is_array) {}
   explicit SqlType(const ColumnType& column_type);
+  explicit SqlType(RowType definition);
 
-  friend bool operator==(const SqlType&, const SqlType&) = default;
+  // Two records have the same type if their fields do.
+  friend bool operator==(const SqlType& left, const SqlType& right) {
+    return left.id == right.id && left.is_array == right.is_array &&
+           left.precision == right.precision && left.scale == right.scale &&
+           (left.row_type == right.row_type || left.has_same_fields(right));
+  }
+  [[nodiscard]] bool has_same_fields(const SqlType& other) const;
   // For an array, describes the elements.
   [[nodiscard]] const SqlTypeInfo& get_info() const;
   [[nodiscard]] TypeCategory get_category() const {
@@ -67,9 +99,15 @@ struct SqlType {
   [[nodiscard]] bool is_float() const {
     return *this == SqlTypeId::kFloat4 || *this == SqlTypeId::kFloat8;
   }
-  // Returns false for the types that only the gateway knows: arrays and intervals.
-  [[nodiscard]] bool is_storable() const { return !is_array && id != SqlTypeId::kInterval; }
-  [[nodiscard]] SqlType strip_modifier() const { return {id, is_array}; }
+  // Returns false for the types that only the gateway knows, such as arrays and intervals.
+  [[nodiscard]] bool is_storable() const { return !is_array && id < SqlTypeId::kInterval; }
+  // Returns true if the cluster orders its values as SQL does.
+  [[nodiscard]] bool is_comparable() const {
+    return is_storable() && get_category() != TypeCategory::kJson;
+  }
+  [[nodiscard]] SqlType strip_modifier() const {
+    return row_type || enum_type ? *this : SqlType(id, is_array);
+  }
   [[nodiscard]] ColumnType get_column_type() const;
   [[nodiscard]] std::uint32_t get_oid() const {
     return is_array ? get_info().array_oid : get_info().oid;
@@ -81,8 +119,24 @@ struct SqlType {
   bool is_array;
   std::optional<std::uint32_t> precision;  // As in TypeModifier.
   std::uint32_t scale = 0;
+  std::shared_ptr<const RowType> row_type;  // Of a record. Null until a variable is assigned.
+  std::shared_ptr<const EnumType> enum_type;
 };
 
+struct OutputColumn {
+  friend bool operator==(const OutputColumn&, const OutputColumn&) = default;
+
+  std::string name;
+  SqlType type = SqlTypeId::kText;
+};
+
+struct RowType {
+  std::vector<OutputColumn> fields;
+  std::string name = "record";
+  std::size_t total_field_count = 0;  // Includes those of nested records. SqlType computes it.
+};
+
+SqlType make_enum_type(EnumType definition);
 // Returns a name such as "character varying(20)".
 std::string to_string(SqlType type);
 // `name` is an internal name, such as "int4".

@@ -1,4 +1,7 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <charconv>
 #include <cmath>
@@ -8,6 +11,7 @@
 #include "gateway/sql_error.h"
 #include "gateway/types/array_value.h"
 #include "gateway/types/datetime.h"
+#include "gateway/types/json_value.h"
 #include "gateway/types/value_format.h"
 #include "text/scalar_text.h"
 
@@ -165,6 +169,67 @@ void append_padding(Buffer& output, std::string_view text, std::size_t length) {
   }
 }
 
+// A hyphen may follow any group of four digits.
+std::string parse_uuid(std::string_view text) {
+  constexpr std::size_t kDigitCount = 32;
+  std::string_view rest = text.size() > 1 && text.starts_with('{') && text.ends_with('}')
+                              ? text.substr(1, text.size() - 2)
+                              : text;
+  std::string digits;
+  while (digits.size() < kDigitCount && !rest.empty() && absl::ascii_isxdigit(rest[0])) {
+    digits += rest[0];
+    rest.remove_prefix(digits.size() % 4 == 0 && digits.size() < kDigitCount &&
+                               rest.substr(1).starts_with('-')
+                           ? 2
+                           : 1);
+  }
+  if (digits.size() < kDigitCount || !rest.empty()) {
+    throw_invalid_text(SqlTypeId::kUuid, text);
+  }
+  return absl::HexStringToBytes(digits);
+}
+
+std::string format_uuid(std::string_view bytes) {
+  std::string text = absl::BytesToHexString(std::string(bytes));
+  for (const std::size_t offset : {8, 13, 18, 23}) {
+    text.insert(std::min(offset, text.size()), "-");
+  }
+  return text;
+}
+
+// Appends an array or a record.
+void append_list_text(Buffer& output, const SqlType& type, ValueView list,
+                      const FormatContext& context) {
+  const std::vector<Value> elements = list_elements(list);
+  const std::size_t initial_size = output.size();
+  output.append(type.is_array ? "{" : "(");
+  Buffer element_text;
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    output.append(index > 0 ? "," : "");
+    if (elements[index].is_null()) {
+      output.append(type.is_array ? "NULL" : "");
+      continue;
+    }
+    element_text.clear();
+    append_text_value(element_text, type.is_array ? type.id : type.row_type->fields[index].type,
+                      elements[index], context);
+    const std::string_view text = element_text.get_view();
+    const bool is_quoted =
+        text.empty() ||
+        text.find_first_of(type.is_array ? "{}\"\\, \t\n\r\v\f" : "()\"\\, \t\n\r\v\f") !=
+            std::string_view::npos ||
+        (type.is_array && absl::EqualsIgnoreCase(std::string(text), "null"));
+    output.append(is_quoted ? fmt::format("\"{}\"", absl::StrReplaceAll(
+                                                        std::string(text),
+                                                        {{"\\", "\\\\"},
+                                                         {"\"", type.is_array ? "\\\"" : "\"\""}}))
+                            : std::string(text));
+    // Each level of nested records doubles the quotes.
+    check_value_size(output.size() - initial_size);
+  }
+  output.append(type.is_array ? "}" : ")");
+}
+
 }  // namespace
 
 void check_text_encoding(std::string_view text) {
@@ -216,6 +281,17 @@ Value parse_text_value(SqlType type, std::string_view text, const FormatContext&
       return parse_datetime(type, word, context);
     case SqlTypeId::kInterval:
       return parse_interval(word).encode_value();
+    case SqlTypeId::kUuid:
+      return Bytes{parse_uuid(text)};
+    case SqlTypeId::kJson:
+      JsonValue::parse_text(text);
+      break;
+    case SqlTypeId::kJsonb:
+      return JsonValue::parse_text(text).format_text();
+    case SqlTypeId::kRecord:
+      throw_unsupported("text as a value of a composite type");
+    case SqlTypeId::kVoid:
+      return "";
     case SqlTypeId::kUnknown:
     case SqlTypeId::kVarchar:
     case SqlTypeId::kChar:
@@ -243,6 +319,15 @@ void append_text_value(Buffer& output, SqlType type, ValueView value,
                  ? append_padding(output, value.get_string(), type.precision.value_or(0))
                  : void();
     case ValueType::kBytes:
+      if (type.is_array || type.row_type) {
+        return append_list_text(output, type, value, context);
+      }
+      if (type.id == SqlTypeId::kUuid) {
+        return output.append(format_uuid(value.get_string()));
+      }
+      if (type.id == SqlTypeId::kInterval) {
+        return output.append(format_interval(Interval::decode_value(value)));
+      }
       if (context.escapes_bytes) {
         return append_escaped_bytes(output, value.get_string());
       }

@@ -1,7 +1,7 @@
 #pragma once
 
 // PostgreSQL's text and binary representations of values other than null. Parsing ignores the
-// modifier of a type, and its errors throw SqlError. Only storable types can be appended.
+// modifier of a type, and its errors throw SqlError.
 
 #include "common/buffer.h"
 #include "gateway/types/sql_type.h"
@@ -14,6 +14,12 @@ Value parse_binary_value(SqlType type, ByteView bytes);
 bool parse_bool(std::string_view text);
 
 void append_text_value(Buffer& output, SqlType type, ValueView value, const FormatContext& context);
+inline std::string format_output(const SqlType& type, ValueView value,
+                                 const FormatContext& context) {
+  Buffer text;
+  append_text_value(text, type, value, context);
+  return std::string(text.get_view());
+}
 void append_binary_value(Buffer& output, SqlType type, ValueView value);
 
 // Throws unless `text` is UTF-8 without a zero byte.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "testing/history/analysis.h"
+#include "testing/history/discarded_history.h"
 #include "testing/history/history_file.h"
 
 namespace tessdb::history {
@@ -117,7 +118,10 @@ void check_serial_order(Analysis& analysis) {
 }  // namespace
 
 std::vector<Violation> check_history(const History& history, const CheckOptions& options) {
-  Analysis analysis(history, options);
+  const std::optional<History> remaining =
+      options.discard_time ? std::optional(remove_revoked_answers(history, *options.discard_time))
+                           : std::nullopt;
+  Analysis analysis(remaining ? *remaining : history, options);
   for (const auto run_pass : {check_generations, check_splits, check_outcomes, check_versions,
                               check_aliases, check_serial_order}) {
     if (analysis.violations.empty()) {

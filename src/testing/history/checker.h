@@ -23,6 +23,10 @@ struct CheckOptions {
   Duration clock_tolerance{};
   // The faults included the loss of a whole group, so epochs that were not durable may be lost.
   bool allows_lost_epochs = false;
+  // Processes were declared stopped. `discard_time` implies it.
+  bool allows_unknown_epochs = false;
+  // If present, a declaration at that time discarded the history of processes that had served.
+  std::optional<Timestamp> discard_time;
   // The outcome retention, if it was shorter than the run.
   std::optional<std::uint64_t> retained_epoch_count;
   std::vector<Split> splits;

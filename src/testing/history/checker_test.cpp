@@ -96,6 +96,39 @@ TEST_F(CheckerTest, ConcurrentReadMaySeeEitherVersion) {
   EXPECT_EQ(get_verdict(), "valid");
 }
 
+TEST_F(CheckerTest, EpochIsUnknownOnlyAfterADeclaration) {
+  options_.allows_lost_epochs = true;
+  add_query(OperationKind::kEpochQuery, Answer::kUnknown).epoch = kLostEpoch;
+  EXPECT_THAT(get_verdict(), StartsWith("P2: an epoch is unknown"));
+  options_.allows_unknown_epochs = true;
+  EXPECT_EQ(get_verdict(), "valid");
+}
+
+TEST_F(CheckerTest, UnknownEpochLacksCommitsOnlyAfterADiscardedHistory) {
+  options_.allows_lost_epochs = options_.allows_unknown_epochs = true;
+  add_query(OperationKind::kEpochQuery, Answer::kUnknown).epoch = kLostEpoch;
+  const OperationId missing_id = add_write({1, 2}, {{0, kStamp, 7}}, kLostEpoch).id;
+  EXPECT_THAT(get_verdict(), StartsWith("P2: an acknowledged commit is missing"));
+  options_.discard_time = 500;
+  EXPECT_THAT(get_verdict(), StartsWith("P6: a transaction has no final outcome"));
+  Operation& query = add_query(OperationKind::kOutcomeQuery, Answer::kCommitted);
+  query.target = missing_id;
+  EXPECT_THAT(get_verdict(), StartsWith("P6: an outcome disagrees"));
+  query.answer = Answer::kAborted;
+  EXPECT_EQ(get_verdict(), "valid");
+}
+
+TEST_F(CheckerTest, DiscardedHistoryExcusesNoFalseStatus) {
+  options_.discard_time = 500;
+  const OperationId lost_id = add_lost_write().id;
+  EXPECT_EQ(get_verdict(), "valid");
+  ledger_.push_back({0, 1, lost_id});
+  EXPECT_THAT(get_verdict(), StartsWith("P2: a transaction of a lost epoch survived"));
+  ledger_.clear();
+  add_write({1, 2}, {{1, kStamp, 7}});
+  EXPECT_THAT(get_verdict(), StartsWith("P2: an acknowledged commit is missing"));
+}
+
 TEST_F(CheckerTest, FindsFracturedRead) {
   add_commit({1, 10}, {{0, kBalance, -5}, {1, kBalance, 5}});
   add_read({2, 9}, {make_read(0, kBalance, 95), make_read(1, kBalance, 100)});

@@ -31,6 +31,13 @@ Status run_operations(const WaitFunction& wait_until, std::size_t concurrency,
   return status;
 }
 
+Status query_outcomes(RecordingClient& client, const WaitFunction& wait_until,
+                      const std::vector<Operation>& writes) {
+  return run_operations(wait_until, 64, writes, [&](const Operation& write, const auto& callback) {
+    client.query_outcome(write, callback);
+  });
+}
+
 Status resolve_outcomes(RecordingClient& client, const WaitFunction& wait_until,
                         const History& history) {
   // A sample of the known outcomes shows whether the outcome table agrees with the data.
@@ -44,9 +51,7 @@ Status resolve_outcomes(RecordingClient& client, const WaitFunction& wait_until,
       writes.push_back(operation);
     }
   }
-  return run_operations(wait_until, 64, writes, [&](const Operation& write, const auto& callback) {
-    client.query_outcome(write, callback);
-  });
+  return query_outcomes(client, wait_until, writes);
 }
 
 Status read_keys(RecordingClient& client, const WaitFunction& wait_until, Key key_count) {
@@ -59,6 +64,7 @@ Status read_keys(RecordingClient& client, const WaitFunction& wait_until, Key ke
   });
 }
 
+// The outcome of a write that may be in an unknown epoch is known only from a query.
 Status resolve_epochs(RecordingClient& client, const WaitFunction& wait_until,
                       const History& history) {
   std::set<Epoch> epochs;
@@ -67,9 +73,27 @@ Status resolve_epochs(RecordingClient& client, const WaitFunction& wait_until,
       epochs.insert(operation.epoch);
     }
   }
-  return run_operations(wait_until, 256, epochs, [&](Epoch epoch, const auto& callback) {
-    client.wait_for_epoch(epoch, callback);
+  std::set<Epoch> unknown_epochs;
+  TESSDB_RETURN_IF_ERROR(
+      run_operations(wait_until, 256, epochs, [&](Epoch epoch, const auto& callback) {
+        client.wait_for_epoch(epoch, [&unknown_epochs, epoch, callback](const Operation& query) {
+          if (query.answer == Answer::kUnknown) {
+            unknown_epochs.insert(epoch);
+          }
+          callback(query);
+        });
+      }));
+  std::vector<Operation> writes;
+  std::ranges::copy_if(history.operations, std::back_inserter(writes), [&](const Operation& write) {
+    const auto has_same_generation = [&](Epoch epoch) {
+      return epoch.generation == write.transaction_id.session.opening_epoch.generation;
+    };
+    return write.transaction_id != TransactionId{} &&
+           (unknown_epochs.contains(write.epoch) ||
+            (write.completion == Completion::kFailed &&
+             std::ranges::any_of(unknown_epochs, has_same_generation)));
   });
+  return query_outcomes(client, wait_until, writes);
 }
 
 }  // namespace

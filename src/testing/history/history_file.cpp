@@ -24,7 +24,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Answer, {{Answer::kNone, "none"},
                                       {Answer::kExpired, "expired"},
                                       {Answer::kDurable, "durable"},
                                       {Answer::kPending, "pending"},
-                                      {Answer::kLost, "lost"}})
+                                      {Answer::kLost, "lost"},
+                                      {Answer::kUnknown, "unknown"}})
 
 namespace {
 

@@ -135,6 +135,10 @@ void add_commands(CLI::App& app, Arguments& arguments) {
   check.add_option("files", arguments.files, "All files recorded since setup")->required();
   check.add_flag("--allow-lost-epochs", arguments.check.allows_lost_epochs,
                  "The faults included a power loss or the loss of a whole group");
+  check.add_flag("--allow-unknown-epochs", arguments.check.allows_unknown_epochs,
+                 "Processes were declared stopped");
+  check.add_option("--discard-time", arguments.check.discard_time,
+                   "Unix time in ns of a declaration of processes that had served by themselves");
   check.add_option("--split", arguments.splits, "START_NS:END_NS:CLIENTS:CLIENTS, in Unix time")
       ->allow_extra_args(false);
   check.add_flag("--json", arguments.prints_json, "Print one JSON object");

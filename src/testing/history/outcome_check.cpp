@@ -5,7 +5,8 @@
 namespace tessdb::history {
 namespace {
 
-// For each epoch that a query reported durable or lost, that query.
+// For each epoch that a query reported durable, lost or unknown, that query. Unless a history
+// was discarded, an unknown epoch must have all its acknowledged commits.
 using EpochAnswers = std::map<Epoch, const AnalyzedOperation*>;
 
 void check_ledger(Analysis& analysis) {
@@ -44,14 +45,18 @@ EpochAnswers collect_epoch_answers(Analysis& analysis) {
   EpochAnswers answers;
   for (const AnalyzedOperation& query : analysis.operations) {
     const Answer answer = query.operation->answer;
-    if (answer != Answer::kDurable && answer != Answer::kLost) {
+    if (answer != Answer::kDurable && answer != Answer::kLost && answer != Answer::kUnknown) {
       continue;
     }
     const AnalyzedOperation* first = answers.emplace(query.operation->epoch, &query).first->second;
     if (first->operation->answer != answer) {
-      analysis.add_violation("P2", "an epoch is reported both durable and lost", {first, &query});
+      analysis.add_violation("P2", "an epoch has two final statuses", {first, &query});
     } else if (first == &query && answer == Answer::kLost && !analysis.options.allows_lost_epochs) {
       analysis.add_violation("P1", "an epoch is lost although no group was lost", {&query});
+    } else if (first == &query && answer == Answer::kUnknown &&
+               !analysis.options.allows_unknown_epochs && !analysis.options.discard_time) {
+      analysis.add_violation("P2", "an epoch is unknown although no process was declared stopped",
+                             {&query});
     }
   }
   const AnalyzedOperation* lost = nullptr;

@@ -134,9 +134,9 @@ void RecordingClient::query_epoch_status(Epoch epoch, const OperationCallback& c
   client_.get_epoch_status_async(epoch, [=, this](const Result<EpochStatus>& status) mutable {
     if (status.is_ok()) {
       query.epoch = epoch;
-      query.answer = *status == EpochStatus::kDurable ? Answer::kDurable
-                     : *status == EpochStatus::kLost  ? Answer::kLost
-                                                      : Answer::kPending;
+      constexpr std::array kAnswers{Answer::kDurable, Answer::kPending, Answer::kLost,
+                                    Answer::kUnknown};
+      query.answer = kAnswers.at(static_cast<std::size_t>(*status));
     }
     finish_operation(query, status.get_status(), callback);
   });
@@ -145,10 +145,13 @@ void RecordingClient::query_epoch_status(Epoch epoch, const OperationCallback& c
 void RecordingClient::wait_for_epoch(Epoch epoch, const OperationCallback& callback) {
   Operation query = begin_operation(OperationKind::kEpochQuery, "wait_until_durable");
   client_.wait_until_durable_async(epoch, [=, this](const Status& status) mutable {
-    const bool is_answered = status.is_ok() || status.get_code() == ErrorCode::kAborted;
+    const bool is_answered = status.is_ok() || status.get_code() == ErrorCode::kAborted ||
+                             status.get_code() == ErrorCode::kOutcomeUnknown;
     if (is_answered) {
       query.epoch = epoch;
-      query.answer = status.is_ok() ? Answer::kDurable : Answer::kLost;
+      query.answer = status.is_ok()                             ? Answer::kDurable
+                     : status.get_code() == ErrorCode::kAborted ? Answer::kLost
+                                                                : Answer::kUnknown;
     }
     finish_operation(query, is_answered ? Status() : status, callback);
   });

@@ -74,6 +74,11 @@ Status Cluster::start() {
                             draw_client);
     range_workload_->start_transactions();
   }
+  if (options_.has_slice_workload) {
+    slice_workload_.emplace(simulation_.get_scheduler(), simulation_.get_random().draw_bits(),
+                            draw_client);
+    slice_workload_->start_transactions();
+  }
   return {};
 }
 
@@ -91,6 +96,10 @@ Status Cluster::create_tables() {
   }
   if (options_.has_range_workload) {
     RangeWorkload::create_tables(get_client(loader).get_library(), set_result);
+    TESSDB_RETURN_IF_ERROR(wait_for_result());
+  }
+  if (options_.has_slice_workload) {
+    SliceWorkload::create_tables(get_client(loader).get_library(), set_result);
     TESSDB_RETURN_IF_ERROR(wait_for_result());
   }
   history::create_workload_tables(get_client(loader).get_library(), get_key_count(), set_result);
@@ -213,6 +222,9 @@ Status Cluster::finish() {
   if (range_workload_) {
     range_workload_->stop_transactions();
   }
+  if (slice_workload_) {
+    slice_workload_->stop_transactions();
+  }
   for (const NodeId host : client_hosts_) {
     wait_for_client([&client = get_client(host)] { return client.is_idle(); });
   }
@@ -228,6 +240,9 @@ Status Cluster::run_final_checks() {
   }
   if (range_workload_) {
     TESSDB_RETURN_IF_ERROR(range_workload_->check_invariants());
+  }
+  if (slice_workload_) {
+    TESSDB_RETURN_IF_ERROR(slice_workload_->check_invariants());
   }
   const NodeId verifier = add_client(kVerifierOptions);
   TESSDB_RETURN_IF_ERROR(check_history(verifier));
@@ -378,6 +393,11 @@ Status Cluster::check_lost_commits(std::uint32_t generation, std::size_t max_epo
   return {};
 }
 
+void Cluster::discard_history(ViewNumber last_common_view, Epoch last_common_epoch) {
+  monitor_.discard_history(last_common_view, last_common_epoch);
+  discard_time_ = simulation_.get_time().time_since_epoch().count();
+}
+
 Status Cluster::check_history(NodeId verifier) {
   const auto wait_until = [&](const std::function<bool()>& condition) {
     get_client(verifier);
@@ -401,6 +421,8 @@ Status Cluster::check_history(NodeId verifier) {
                                                   options_.config.durability.epoch_interval)
                                   : std::nullopt};
   check_options.splits = splits_;
+  check_options.allows_unknown_epochs = monitor_.has_seen_declaration();
+  check_options.discard_time = discard_time_;
   const std::vector<history::Violation> violations =
       history::check_history(history_, check_options);
   return violations.empty()

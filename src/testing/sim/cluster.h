@@ -8,6 +8,7 @@
 #include "testing/sim/load_client.h"
 #include "testing/sim/operator_client.h"
 #include "testing/sim/range_workload.h"
+#include "testing/sim/slice_workload.h"
 #include "testing/sim/tracer.h"
 
 namespace tessdb::sim {
@@ -23,6 +24,7 @@ struct ClusterOptions {
   double max_clock_error = 0;           // The largest relative error of a process's clock rate.
   bool has_expiry_workload = false;
   bool has_range_workload = false;
+  bool has_slice_workload = false;
   TraceLevel trace_level = TraceLevel::kNone;
 };
 
@@ -77,6 +79,9 @@ class Cluster {
                                           std::size_t max_epoch_count) const;
   // Makes the final check require that the commits acknowledged so far in `generation` survive.
   void require_durability(std::uint32_t generation);
+  // Call before a declaration of processes that have served by themselves since that view and
+  // epoch.
+  void discard_history(ViewNumber last_common_view, Epoch last_common_epoch);
   // Partitions the network. The final check forbids `sides` to commit in turn until end_split.
   void start_split(const std::array<std::vector<NodeId>, 2>& sides);
   void end_split();
@@ -112,8 +117,10 @@ class Cluster {
   std::vector<NodeId> disabled_nodes_;
   std::vector<history::Split> splits_;
   std::optional<history::Split> current_split_;
+  std::optional<history::Timestamp> discard_time_;
   std::optional<ExpiryWorkload> expiry_workload_;
   std::optional<RangeWorkload> range_workload_;
+  std::optional<SliceWorkload> slice_workload_;
 };
 
 }  // namespace tessdb::sim

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 
-#include "cluster/membership/messages.h"
+#include "cluster/membership/history_planner.h"
+#include "cluster/membership/view_delta.h"
+#include "engine/transaction/transaction_messages.h"
 #include "protocol/admin_messages.h"
+#include "protocol/epoch_numbers.h"
 #include "protocol/local_messages.h"
 
 namespace tessdb::sim {
@@ -17,16 +20,33 @@ std::size_t count_started_groups(const View& view) {
 ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation) {
   simulation.add_observer([this](const FrameEvent& event) {
     if ((get_family(event.frame.type) == MessageFamily::kLocal ||
-         event.frame.type == AdminRequest::kType || event.frame.type == ChosenView::kType) &&
+         event.frame.type == AdminRequest::kType || event.frame.type == ChosenView::kType ||
+         event.frame.type == ViewDelta::kType) &&
         event.receiver.lane <= kFirstWorkerLane) {
       observe_frame(event);
+    } else if (const auto epochs = event.decode_as<EpochNotification>()) {
+      // The epoch before the first one of a generation is empty.
+      if (const Epoch durable = epochs->durable;
+          is_forked(durable.generation) &&
+          durable >= get_first_epoch(get_view(), durable.generation)) {
+        record_durable_epoch(durable);
+        check_durable_epochs();
+      }
     } else if (const auto reply = event.decode_as<AdminReply>(); reply && !reply->status.is_ok()) {
       std::erase_if(declared_nodes_,
                     [&](const auto& entry) { return entry.second == reply->request_id; });
     } else if (get_family(event.frame.type) == MessageFamily::kReplication) {
       count_log_bytes(event);
+    } else if (get_family(event.frame.type) == MessageFamily::kTransaction) {
+      check_last_view<Vote, Handoff, Resolution, CommitAcknowledgement>(event);
     }
   });
+}
+
+const View* ClusterMonitor::find_installed_view(NodeId node) const {
+  const auto number = installed_views_.find(node);
+  const auto view = number == installed_views_.end() ? views_.end() : views_.find(number->second);
+  return view == views_.end() ? nullptr : &view->second;
 }
 
 bool ClusterMonitor::is_live(NodeId node) const {
@@ -51,6 +71,14 @@ Epoch ClusterMonitor::get_durable_epoch() const {
                                               : durable_epoch_by_generation_.rbegin()->second;
 }
 
+void ClusterMonitor::discard_history(ViewNumber last_common_view, Epoch last_common_epoch) {
+  views_.erase(views_.upper_bound(last_common_view), views_.end());
+  chosen_views_.clear();
+  std::erase_if(durable_epoch_by_generation_,
+                [&](const auto& entry) { return entry.second > last_common_epoch; });
+  durable_epoch_by_generation_[last_common_epoch.generation] = last_common_epoch;
+}
+
 void ClusterMonitor::report_violation(std::string description) {
   if (violation_.is_ok()) {
     spdlog::error("violation: {}", description);
@@ -61,6 +89,32 @@ void ClusterMonitor::report_violation(std::string description) {
 bool ClusterMonitor::is_running(Member member) const {
   return simulation_.is_running(member.node) &&
          simulation_.get_incarnation(member.node) == member.incarnation;
+}
+
+void ClusterMonitor::record_exit(NodeId node) {
+  if (const auto entry = closed_processes_.extract(node)) {
+    exited_processes_.insert(entry.mapped());
+  }
+}
+
+bool ClusterMonitor::has_saved_logs(Member member) const {
+  return exited_processes_.contains(member) && !faulty_disks_.contains(member.node) &&
+         !declared_nodes_.contains(member.node);
+}
+
+template <typename... M>
+void ClusterMonitor::check_last_view(const FrameEvent& event) {
+  const auto lacks_view = [](const auto& message) {
+    return message && message->last_view == ViewNumber{};
+  };
+  // A worker declines steps before its first view.
+  if (const auto vote = event.decode_as<Vote>(); vote && vote->kind == VoteKind::kRetry) {
+    return;
+  }
+  if ((lacks_view(event.decode_as<M>()) || ...)) {
+    report_violation(fmt::format("P3: a message of type {:#06x} from node {} names no view",
+                                 static_cast<unsigned>(event.frame.type), event.sender.node));
+  }
 }
 
 // Each replication message starts with its partition.
@@ -76,9 +130,24 @@ void ClusterMonitor::count_log_bytes(const FrameEvent& event) {
 void ClusterMonitor::observe_frame(const FrameEvent& event) {
   const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
   if (const auto install = event.decode_as<InstallView>()) {
-    record_view(install->view);
+    installed_views_[member.node] = install->view.number;
+    // The workers of a successor get the view with their own count.
+    if (const Member* listed = find_member(install->view, member.node);
+        listed == nullptr || *listed == member) {
+      record_view(install->view);
+    }
+  } else if (const auto close = event.decode_as<CloseLogs>()) {
+    closed_processes_[member.node] = close->ends_generation ? Member{} : member;
+    closed_views_[member] = installed_views_[member.node];
   } else if (const auto chosen = event.decode_as<ChosenView>()) {
     chosen_views_.try_emplace(chosen->proposal.view.number, chosen->proposal.view);
+  } else if (const auto delta = event.decode_as<ViewDelta>()) {
+    if (const auto base = views_.find(delta->base.view);
+        delta->type == ChosenView::kType && base != views_.end()) {
+      if (const std::optional<std::string> payload = expand_view_delta(base->second, *delta)) {
+        observe_frame({event.sender, event.receiver, {delta->type, *payload}});
+      }
+    }
   } else if (const auto serving = event.decode_as<ServingUpdate>()) {
     service_states_[member].is_serving = serving->is_serving;
   } else if (const auto report = event.decode_as<WorkerReport>()) {
@@ -105,14 +174,18 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
   } else if (const auto request = event.decode_as<AdminRequest>()) {
     if (const auto* declaration = std::get_if<DeclareStoppedCommand>(&request->command);
         declaration != nullptr && !declaration->is_dry_run) {
+      has_seen_declaration_ = true;
       for (const NodeId node : declaration->nodes) {
         declared_nodes_.emplace(node, request->request_id);
       }
     }
   } else if (const auto epochs = event.decode_as<EpochUpdate>()) {
     service_states_[member].accepts_writes = epochs->write_refusal.is_ok();
-    Epoch& durable = durable_epoch_by_generation_[epochs->durable.generation];
-    durable = std::max(durable, epochs->durable);
+    // While a declaration ends a generation, its epochs become durable for the recovery alone. Only
+    // those that reach a client count then.
+    if (!is_forked(epochs->durable.generation)) {
+      record_durable_epoch(epochs->durable);
+    }
   }
   check_durable_epochs();
 }
@@ -165,6 +238,10 @@ void ClusterMonitor::record_view_change(const View& previous, const View& view) 
   if (is_recovery) {
     replicas_.clear();
   }
+  std::erase_if(exited_processes_, [&](Member member) {
+    const Member* listed = find_member(get_view(), member.node);
+    return listed == nullptr || *listed != member;
+  });
   std::erase_if(overflowed_witnesses_, [&](const auto& entry) {
     return get_view().groups[entry.first.value].list_witness_sets().empty();
   });
@@ -218,13 +295,16 @@ bool ClusterMonitor::has_whole_log(const View& view, GroupId group, Member witne
     return entry != restored_coverages_.end() && entry->second.incarnation == witness.incarnation &&
            entry->second.last_term >= view.groups[group.value].term;
   };
-  return is_running(witness) ||
+  return is_running(witness) || has_saved_logs(witness) ||
          (witness.node == kArbitratorId && !declared_nodes_.contains(kArbitratorId) &&
           is_running(restored_arbitrator_) &&
           std::ranges::all_of(view.topology.list_partitions(group), is_covered));
 }
 
 bool ClusterMonitor::has_rows(Member member) const {
+  if (has_saved_logs(member)) {
+    return !failed_restores_.contains(member);
+  }
   return is_running(member) && !(failed_restores_.contains(member) &&
                                  simulation_.sum_metrics(member.node)["failed_restores_total"] > 0);
 }
@@ -249,7 +329,14 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
   const auto has_usable_disk = [&](NodeId node) {
     return !unusable_nodes_.contains(node) && !declared_nodes_.contains(node);
   };
+  // A process that had begun to exit before it became a first witness has no record of the group.
+  const auto has_followed = [&](Member witness) {
+    const auto closed = closed_views_.find(witness);
+    return closed == closed_views_.end() ||
+           closed->second >= group.list_witness_sets().front().term;
+  };
   if (has_witness_log && !group.witnesses.empty() &&
+      std::ranges::any_of(group.list_witness_sets().front().members, has_followed) &&
       std::ranges::any_of(view.topology.list_members(group_id), has_usable_disk)) {
     return true;
   }
@@ -266,6 +353,9 @@ bool ClusterMonitor::has_survivor(const View& view, const GroupView& group) cons
 void ClusterMonitor::check_recovery_cause(const View& previous, const View& view) {
   if (!declared_nodes_.empty() && get_last_restart_epoch(view) == previous.last_kept_epoch) {
     return;  // A declaration ends the generation with the last epoch that has commits.
+  }
+  if (has_seen_declaration_ && keeps_only_common_epochs(previous)) {
+    return;  // The declared processes have served.
   }
   if (std::ranges::all_of(previous.groups, [&](const GroupView& group) {
         return !group.has_ack_set() || group.primaries.empty() || has_survivor(previous, group);
@@ -330,9 +420,20 @@ void ClusterMonitor::check_ack_sets(const View& view) {
   }
 }
 
+bool ClusterMonitor::is_forked(std::uint32_t generation) const {
+  return has_view() &&
+         std::ranges::count(get_view().forks, generation, &HistoryFork::generation) > 0;
+}
+
+void ClusterMonitor::record_durable_epoch(Epoch epoch) {
+  Epoch& durable = durable_epoch_by_generation_[epoch.generation];
+  durable = std::max(durable, epoch);
+}
+
 void ClusterMonitor::check_durable_epochs() {
   for (const auto& [generation, epoch] : durable_epoch_by_generation_) {
-    if (epoch.number != 0 && !views_.empty() && is_epoch_lost(get_view().restart_epochs, epoch)) {
+    if (epoch.number != 0 && !views_.empty() &&
+        (is_epoch_lost(get_view().restart_epochs, epoch) || is_epoch_forked(get_view(), epoch))) {
       report_violation(
           fmt::format("P2: view {} discards the durable epoch {}", get_view().number, epoch));
     }

@@ -21,8 +21,11 @@ class ClusterMonitor {
   [[nodiscard]] const std::map<ViewNumber, View>& get_views() const { return views_; }
   // Returns the highest view that any node has installed. Precondition: there is one.
   [[nodiscard]] const View& get_view() const { return views_.rbegin()->second; }
-  // Returns true if that view lists the running incarnation of the data node or arbitrator as live.
   [[nodiscard]] bool has_view() const { return !views_.empty(); }
+  // Returns the last view that the workers of `node` have received, or nullptr.
+  [[nodiscard]] const View* find_installed_view(NodeId node) const;
+  // Returns true if the highest view lists the running incarnation of the data node or arbitrator
+  // as live.
   [[nodiscard]] bool is_live(NodeId node) const;
   [[nodiscard]] bool is_suspended(NodeId node) const;
   // Returns true if the node's workers accept requests.
@@ -37,6 +40,19 @@ class ClusterMonitor {
   // received min_witness_log_bytes.
   [[nodiscard]] bool has_exceeded_witness_log(GroupId group) const;
 
+  // Returns true if any process has received a declaration.
+  [[nodiscard]] bool has_seen_declaration() const { return has_seen_declaration_; }
+
+  // For a declaration of processes that have served by themselves: forgets their views after
+  // `last_common_view`, and their durable epochs after `last_common_epoch`.
+  void discard_history(ViewNumber last_common_view, Epoch last_common_epoch);
+
+  // Call it when the process of `node` has exited without an error. After an orderly exit, it
+  // counts as a survivor while the view lists it.
+  void record_exit(NodeId node);
+  // From now on, no successor on `node` is required to restore the logs of an exit.
+  void record_disk_fault(NodeId node) { faulty_disks_.insert(node); }
+
   // Only the first violation is kept.
   void report_violation(std::string description);
   [[nodiscard]] const Status& get_violation() const { return violation_; }
@@ -49,6 +65,9 @@ class ClusterMonitor {
 
   [[nodiscard]] ServiceState get_service_state(NodeId node) const;
   [[nodiscard]] bool is_running(Member member) const;
+  [[nodiscard]] bool has_saved_logs(Member member) const;
+  template <typename... M>
+  void check_last_view(const FrameEvent& event);
   void count_log_bytes(const FrameEvent& event);
   void observe_frame(const FrameEvent& event);
   void record_view(const View& view);
@@ -63,11 +82,14 @@ class ClusterMonitor {
   void check_witness_rule(const View& view);
   void check_lost_nodes(const View& view);
   void check_ack_sets(const View& view);
+  [[nodiscard]] bool is_forked(std::uint32_t generation) const;
+  void record_durable_epoch(Epoch epoch);
   void check_durable_epochs();
 
   Simulation& simulation_;
   std::map<ViewNumber, View> views_;
   std::map<ViewNumber, View> chosen_views_;  // Not yet added to `views_`.
+  std::map<NodeId, ViewNumber> installed_views_;
   std::map<Member, ServiceState> service_states_;
   std::map<std::uint32_t, Epoch> durable_epoch_by_generation_;
   std::set<Member> replicas_;         // The processes that have been live in the latest generation.
@@ -78,12 +100,17 @@ class ClusterMonitor {
   // that they cannot get the records that they lack.
   std::map<NodeId, std::uint64_t> declared_nodes_;  // With the ID of a request that has not failed.
   std::set<NodeId> unusable_nodes_;
+  bool has_seen_declaration_ = false;
   // For each group, the witnesses that have dropped records, with the members of their sets.
   std::map<GroupId, std::map<Member, std::vector<Member>>> overflowed_witnesses_;
   // What the last arbitrator process that has read its files has found at the ends of their logs.
   Member restored_arbitrator_;
   std::map<PartitionId, AckCoverage> restored_coverages_;
   std::map<GroupId, std::map<NodeId, std::size_t>> received_log_bytes_;  // While it has witnesses.
+  std::map<NodeId, Member> closed_processes_;  // The last one of each node that began to exit.
+  std::map<Member, ViewNumber> closed_views_;  // The last one that each of them had installed.
+  std::set<Member> exited_processes_;
+  std::set<NodeId> faulty_disks_;
   Status violation_;
 };
 

@@ -65,9 +65,33 @@ bool FaultInjector::stall_voter_stores(NodeId target) {
 
 bool FaultInjector::slow_down_disk(NodeId target) {
   DurationRange& latency = simulation_.get_disk(target).get_conditions().sync_latency;
-  latency.maximum = random_.draw_element<Duration>({10ms, 50ms});
+  latency = {DiskConditions{}.sync_latency.minimum, random_.draw_element<Duration>({10ms, 50ms})};
   schedule_action(2 * draw_fault_duration(),
                   [&latency] { latency = DiskConditions{}.sync_latency; });
+  return true;
+}
+
+bool FaultInjector::delay_syncs(NodeId target) {
+  const Duration delay = simulation_.get_config().durability.disk_timeout *
+                         random_.draw_element({1, 2, 3, 5, 10}) / 10;
+  spdlog::info("delay the syncs of node {} by up to {} ms", target, delay / 1ms);
+  DurationRange& latency = simulation_.get_disk(target).get_conditions().sync_latency;
+  latency = {delay / random_.draw_between(1, 3), delay};
+  schedule_action(4 * draw_fault_duration(),
+                  [&latency] { latency = DiskConditions{}.sync_latency; });
+  return true;
+}
+
+bool FaultInjector::shrink_disk(NodeId target) {
+  // The checks of the other runs require that no witness drops a record.
+  if (simulation_.get_config().replication.min_witness_log_bytes > kMiB) {
+    return false;
+  }
+  Disk& disk = simulation_.get_disk(target);
+  disk.get_conditions().total_bytes =
+      disk.count_used_bytes() + random_.draw_element<std::uint64_t>({32 * kKiB, 256 * kKiB, kMiB});
+  schedule_action(8 * draw_fault_duration(),
+                  [&disk] { disk.get_conditions().total_bytes.reset(); });
   return true;
 }
 
@@ -183,7 +207,9 @@ bool FaultInjector::corrupt_file(NodeId target) {
 }
 
 bool FaultInjector::corrupt_file_of_running_node(NodeId target) {
-  if (!simulation_.is_running(target) || !reserve_disk_damage(target)) {
+  // The reservation queries the cluster, and the process may end meanwhile.
+  if (!simulation_.is_running(target) || !reserve_disk_damage(target) ||
+      !simulation_.is_running(target)) {
     return false;
   }
   Disk& disk = simulation_.get_disk(target);
@@ -228,7 +254,7 @@ void FaultInjector::repair_last_disk(Member process) {
   const NodeId node = process.node;
   const DamagedFile& file = damaged_file_.value();
   if (!simulation_.is_running(node) || simulation_.get_incarnation(node) != process.incarnation ||
-      cluster_.is_retired(node)) {
+      cluster_.is_retired(node) || exiting_incarnations_.contains(process.incarnation)) {
     return;
   }
   if (const GroupView& group = monitor_.get_view().get_group(node);

@@ -10,6 +10,7 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
   static const std::vector<FaultType> types = {
       {"delay", "delay_packets", 2, &FaultInjector::delay_packets},
       {"delay", "lose_packets", 2, &FaultInjector::lose_packets},
+      {"delay", "slow_down_link", 3, &FaultInjector::slow_down_link},
       {"delay", "delay_threads", 3, &FaultInjector::delay_threads},
       {"link", "break_connections", 4, &FaultInjector::break_connections},
       {"link", "delay_failure_reports", 3, &FaultInjector::delay_failure_reports},
@@ -37,12 +38,15 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"placement", "cancel_retirements", 1, &FaultInjector::cancel_retirements},
       {"placement", "change_worker_count", 1, &FaultInjector::change_worker_count},
       {"drain", "drain_node", 3, &FaultInjector::drain_node},
+      {"drain", "terminate_processes", 6, &FaultInjector::terminate_processes},
       {"stop", "stop_cluster", 1, &FaultInjector::stop_cluster},
       {"power", "cut_power", 10, &FaultInjector::cut_power},
       {"overload", "overload_cluster", 1, &FaultInjector::overload_cluster},
       {"disk", "stall_disk", 2, &FaultInjector::stall_disk},
       {"disk", "stall_voter_stores", 4, &FaultInjector::stall_voter_stores},
       {"disk", "slow_down_disk", 2, &FaultInjector::slow_down_disk},
+      {"disk", "delay_syncs", 3, &FaultInjector::delay_syncs},
+      {"disk", "shrink_disk", 2, &FaultInjector::shrink_disk},
       {"disk", "fill_disk", 1, &FaultInjector::fill_disk},
       {"disk", "fail_disk", 1, &FaultInjector::fail_disk},
       {"damage", "fail_sync", 2, &FaultInjector::fail_sync},
@@ -64,12 +68,14 @@ std::set<std::string> FaultInjector::list_fault_classes() {
   return names;
 }
 
-FaultInjector::FaultInjector(Cluster& cluster, const std::set<std::string>& fault_classes)
+FaultInjector::FaultInjector(Cluster& cluster, WitnessedLogCheck& witnessed_log_check,
+                             const std::set<std::string>& fault_classes)
     : cluster_(cluster),
       simulation_(cluster.get_simulation()),
       network_(simulation_.get_network()),
       monitor_(cluster.get_monitor()),
-      random_(simulation_.get_random().draw_bits()) {
+      random_(simulation_.get_random().draw_bits()),
+      witnessed_log_check_(witnessed_log_check) {
   // Each run omits some faults and repeats others, because one fault can mask another.
   for (const FaultType& type : list_fault_types()) {
     const int factor = random_.draw_element({0, 1, 1, 1, 4});
@@ -78,13 +84,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const std::set<std::string>& faul
     }
   }
   simulation_.add_observer([this](const FrameEvent& event) { observe_frame(event); });
-  simulation_.set_exit_handler([this](NodeId node, const Status& status) {
-    spdlog::info("node {} exited: {}", node, status);
-    if (!status.is_ok()) {
-      monitor_.report_violation(fmt::format("node {} exited with {}", node, status));
-    }
-    schedule_restart(node);
-  });
+  simulation_.set_exit_handler(
+      [this](NodeId node, const Status& status) { handle_exit(node, status); });
   for (const NodeId node : cluster.list_processes()) {
     simulation_.get_disk(node).set_observer([this, node](DiskOperation operation, const auto&) {
       schedule_last_disk_repair(node);
@@ -108,6 +109,10 @@ void FaultInjector::inject_faults(Duration duration, Duration mean_interval) {
     cluster_.end_split();
     const FaultType& type = *random_.draw_element(weighted_types_);
     spdlog::info("fault {} at node {}", type.name, target);
+    if (type.fault_class == std::string_view("disk") ||
+        type.fault_class == std::string_view("damage")) {
+      monitor_.record_disk_fault(target);
+    }
     if ((this->*type.inject)(target)) {
       ++counters_[fmt::format("sim_faults_total{{fault=\"{}\"}}", type.name)];
     } else {
@@ -147,12 +152,20 @@ NodeId FaultInjector::wait_for_target(Duration mean_interval) {
 void FaultInjector::observe_frame(const FrameEvent& event) {
   if (damaged_node_) {
     unusable_log_check_.reset();
+    witnessed_log_check_.disable();
   } else if (unusable_log_check_) {
     unusable_log_check_->observe_frame(event);
+  }
+  if (event.frame.type == WitnessFilesRead::kType) {
+    reading_witnesses_.erase(event.receiver.node);
   }
   if (const auto vote = event.decode_as<ViewVote>();
       vote && vote->kind == ViewVoteKind::kAccepted && event.sender.node == kArbitratorId) {
     granted_node_ = event.receiver.node;
+  }
+  if (event.sender.node == restoring_node_ && event.frame.type == WorkerReport::kType) {
+    const WorkerReport report = event.decode_as<WorkerReport>().value();
+    has_restore_progress_ |= report.has_inherited_logs || report.log_state != LogState::kRestoring;
   }
   if (simulation_.get_time() < duplication_end_time_) {
     schedule_duplicate_prepare(event);

@@ -8,6 +8,7 @@
 
 #include "testing/sim/cluster.h"
 #include "testing/sim/unusable_log_check.h"
+#include "testing/sim/witnessed_log_check.h"
 
 namespace tessdb::sim {
 
@@ -19,7 +20,8 @@ class FaultInjector {
   static std::set<std::string> list_fault_classes();
 
   // The injector must outlive every run of the cluster's scheduler.
-  FaultInjector(Cluster& cluster, const std::set<std::string>& fault_classes);
+  FaultInjector(Cluster& cluster, WitnessedLogCheck& witnessed_log_check,
+                const std::set<std::string>& fault_classes);
 
   // Disables nodes indefinitely, except one of each group, and requires the remaining ones to
   // serve. Precondition: the cluster is healthy.
@@ -31,11 +33,20 @@ class FaultInjector {
   std::vector<NodeId> stop_survivors();
   // Call it after end_faults. Erases the peers of `survivors`, which must then take over.
   Status check_takeover(const std::vector<NodeId>& survivors);
+  // Call it after end_faults. Interrupts up to three cluster recoveries, and then erases the peers
+  // of one of `survivors`. No durable epoch may be lost.
+  Status check_loss_during_restore(const std::vector<NodeId>& survivors);
   // Call it after end_faults. Requires the cluster to serve while one disk fails or is full, in
   // half of the runs also after a power loss.
   Status check_service_with_bad_disk();
   // Call it after end_faults. Crashes a whole group, and bounds the commits that this discards.
   Status check_group_loss();
+  // Call it after end_faults. Terminates and restarts processes, possibly while others are down,
+  // and requires the cluster to serve again without a recovery.
+  Status check_orderly_exits();
+  // Call it after end_faults. Crashes whole groups or all processes on hosts that keep running, and
+  // requires the cluster to serve again without a recovery.
+  Status check_process_crashes();
   // Runs the cluster for about `duration`, with about one fault per `mean_interval`.
   void inject_faults(Duration duration, Duration mean_interval);
   // Ends the faults, and puts back a last replica's current disk if the cluster waits for it.
@@ -87,6 +98,11 @@ class FaultInjector {
   void stop_processes(NodeId target, bool cuts_power);
   std::array<std::vector<NodeId>, 2> draw_sides();
   void disable_node(NodeId node);
+  void handle_exit(NodeId node, const Status& status);
+  std::vector<NodeId> draw_exiting_processes(NodeId target);  // In random order.
+  void send_exit_signals(const std::vector<NodeId>& nodes);
+  // Starts `node`, and first terminates or crashes some of its processes.
+  void restart_after_exit(NodeId node);
   void run_with_transient_fault(NodeId node);
   // Pauses or isolates the rack of `node`, and returns it during that outage or soon after its end.
   std::vector<NodeId> start_rack_outage(NodeId node);
@@ -95,6 +111,8 @@ class FaultInjector {
   Status check_service_without_peers(std::vector<NodeId> survivors);
   // Requires the cluster to serve, or to name the nodes that it waits for.
   Status check_wait_reason();
+  // Stops all processes, starts them again, and runs until shortly after the recovery.
+  void start_recovery();
   bool reserve_disk_damage(NodeId target);
   void replace_disk(NodeId target, const DiskImage& image);
   void set_disk_flag(NodeId target, bool DiskConditions::*flag);
@@ -110,6 +128,7 @@ class FaultInjector {
   bool cancel_retirements(NodeId target);
   bool change_worker_count(NodeId target);
   bool delay_packets(NodeId target);
+  bool slow_down_link(NodeId target);
   bool lose_packets(NodeId target);
   bool delay_threads(NodeId target);
   bool break_connections(NodeId target);
@@ -140,6 +159,7 @@ class FaultInjector {
   bool pause_thread(NodeId target);
   bool pause_client(NodeId target);
   bool drain_node(NodeId target);
+  bool terminate_processes(NodeId target);
   bool stop_cluster(NodeId target);
   bool cut_power(NodeId target);
   bool overload_cluster(NodeId target);
@@ -147,6 +167,8 @@ class FaultInjector {
   // Also pauses `target`, so that the following faults meet a view that no disk holds.
   bool stall_voter_stores(NodeId target);
   bool slow_down_disk(NodeId target);
+  bool delay_syncs(NodeId target);  // By up to disk_timeout.
+  bool shrink_disk(NodeId target);
   bool fill_disk(NodeId target);
   bool fail_disk(NodeId target);
   bool fail_sync(NodeId target);
@@ -173,8 +195,15 @@ class FaultInjector {
   Random random_;
   // Absent once a disk has been damaged.
   std::optional<UnusableLogCheck> unusable_log_check_{std::in_place, simulation_, monitor_};
+  WitnessedLogCheck& witnessed_log_check_;
+  std::set<NodeId> reading_witnesses_;  // They have restarted, and not yet read their files.
   std::vector<const FaultType*> weighted_types_;
   bool has_ended_ = false;
+  bool is_checking_exits_ = false;
+  std::set<NodeId> exited_nodes_;
+  std::set<Incarnation> exiting_incarnations_;  // The check of exits waits for them.
+  NodeId restoring_node_;
+  bool has_restore_progress_ = false;  // A worker of `restoring_node_` has its inherited logs.
   MetricTotals counters_;
 
   // A fault is aimed at a protocol state by waiting for a rare message or file operation.

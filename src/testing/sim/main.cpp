@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "testing/sim/failover_run.h"
 #include "testing/sim/seed_range.h"
 
 namespace tessdb::sim {
@@ -14,6 +15,7 @@ struct Arguments {
                   .job_count = std::max(1U, std::thread::hardware_concurrency())};
   RunOptions run;
   bool prints_counters = false;
+  bool has_two_sites = false;
 };
 
 void add_options(CLI::App& app, Arguments& arguments) {
@@ -26,6 +28,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--counters", arguments.prints_counters, "Print how often each path ran");
 
+  app.add_flag("--sites", arguments.has_two_sites,
+               "Run two sites with automatic failover, and faults of sites and their links");
+
   RunOptions& run = arguments.run;
   std::set<std::string> fault_names = list_fault_classes();
   fault_names.insert("none");
@@ -37,9 +42,16 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--replicas", run.replica_count, "Nodes of each group")->check(CLI::Range(2, 3));
   app.add_option("--workers", run.worker_count, "Workers of each node")->check(CLI::Range(1, 8));
 
+  app.add_flag("--slices", run.runs_slices, "Also run sliced transactions");
   app.add_flag("--saturate", run.saturates_workers, "Give the workers 50 to 100 us for each frame");
   app.add_flag("--takeover", run.checks_takeover,
                "Keep some nodes stopped during the faults, and then erase their peers");
+  app.add_flag(
+      "--exits", run.checks_exits,
+      "After the faults, terminate and restart processes, and require that nothing is lost");
+  app.add_flag("--restore-loss", run.checks_restore_loss,
+               "Like --takeover, but erase the peers during a series of cluster recoveries")
+      ->excludes("--takeover");
   app.add_option("--trace", run.trace_level, "Print events with their simulated times")
       ->transform(CLI::CheckedTransformer(list_trace_levels()))
       ->option_text("logs|operations|messages");
@@ -67,10 +79,14 @@ int run_simulator(const char* program, const Arguments& arguments) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   fmt::print("first seed: {}\n", arguments.range.first_seed);
   const RangeSummary summary = run_seed_range(
-      arguments.range, [&](std::uint64_t seed) { return run_seed(seed, arguments.run); },
+      arguments.range,
+      [&](std::uint64_t seed) {
+        return (arguments.has_two_sites ? run_failover_seed : run_seed)(seed, arguments.run);
+      },
       [&](std::uint64_t seed, const std::string& description) {
-        fmt::print("seed {} failed: {}\nreproduce with: {} {} --trace logs\n", seed, description,
-                   program, format_arguments(seed, arguments.run));
+        fmt::print("seed {} failed: {}\nreproduce with: {} {}{} --trace logs\n", seed, description,
+                   program, format_arguments(seed, arguments.run),
+                   arguments.has_two_sites ? " --sites" : "");
       });
   print_summary(summary, arguments.prints_counters);
   return summary.failure_count == 0 ? 0 : 1;

@@ -51,6 +51,17 @@ bool FaultInjector::delay_packets(NodeId /*target*/) {
   return true;
 }
 
+bool FaultInjector::slow_down_link(NodeId target) {
+  const auto delay = random_.draw_element<Duration>({0ms, 4ms, 10ms, 30ms});
+  const auto time_per_byte = random_.draw_element<Duration>({0ns, 0ns, 100ns, 1us});
+  spdlog::info("delay the packets of node {} by up to {} ms, and by {} ns for each byte", target,
+               delay / 1ms, time_per_byte / 1ns);
+  std::map<NodeId, HostLink>& links = network_.get_conditions().host_links;
+  links[target] = {{delay / random_.draw_between(1, 3), delay}, time_per_byte};
+  schedule_action(4 * draw_fault_duration(), [&links, target] { links.erase(target); });
+  return true;
+}
+
 bool FaultInjector::lose_packets(NodeId target) {
   NetworkConditions& conditions = network_.get_conditions();
   conditions.lossy_host = target;

@@ -1,5 +1,6 @@
 #include "testing/sim/operator_client.h"
 
+#include "cluster/node/process_exit.h"
 #include "common/errors.h"
 
 namespace tessdb::sim {
@@ -36,6 +37,13 @@ OperatorClient::OperatorClient(Simulation& simulation)
 
 void OperatorClient::send_command(NodeId node, AdminCommand command) {
   send_request(node, AdminRequest{++last_request_id_, std::move(command)});
+}
+
+void OperatorClient::send_exit_signal(NodeId node, bool is_repeated) {
+  if (simulation_.is_running(node)) {
+    const Endpoint control = get_control_endpoint(node);
+    simulation_.inject_message(control, control, make_exit_request(is_repeated));
+  }
 }
 
 Status OperatorClient::run_command(NodeId node, AdminCommand command, Duration timeout) {

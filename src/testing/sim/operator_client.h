@@ -13,6 +13,8 @@ class OperatorClient {
   explicit OperatorClient(Simulation& simulation);
 
   void send_command(NodeId node, AdminCommand command);
+  // SIGTERM, which needs no network. A stopped process is ignored.
+  void send_exit_signal(NodeId node, bool is_repeated = false);
   // The remaining functions run the scheduler until the reply arrives or a timeout passes.
   Status run_command(NodeId node, AdminCommand command, Duration timeout);
   std::optional<NodeStatus> fetch_status(NodeId node);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "testing/sim/fault_injector.h"
+#include "testing/sim/stream_consumer.h"
 
 namespace tessdb::sim {
 namespace {
@@ -99,6 +100,21 @@ class SettingShrinker {
   Random& random_;
 };
 
+// Gives small clusters the collectors, sections and confirming clients of large and busy ones.
+void draw_guard_options(Random random, ClusterOptions& options) {
+  ReplicationSettings& settings = options.config.replication;
+  if (random.draw_bool(0.5)) {
+    settings.max_direct_guard_groups = 1;
+    settings.max_guard_section_nodes = random.draw_element<std::size_t>({2, 4, 64});
+  }
+  if (random.draw_bool(0.4)) {
+    options.client.confirming_calls_per_group = 0;
+  }
+  if (random.draw_bool(0.6)) {
+    settings.rare_write_gap_per_node = 1h;
+  }
+}
+
 ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_options) {
   ClusterOptions options{.seed = random.draw_bits(), .trace_level = run_options.trace_level};
   options.shape = draw_shape(random, run_options);
@@ -107,6 +123,7 @@ ClusterOptions draw_cluster_options(Random& random, const RunOptions& run_option
   shrinker.shrink_settings(options.config.membership);
   shrinker.shrink_settings(options.config.durability);
   shrinker.shrink_settings(options.config.transaction);
+  draw_guard_options(Random(~options.seed), options);
   if (run_options.fault_classes.contains("placement")) {
     options.config.replication.min_copy_bytes_per_second =
         random.draw_element<std::size_t>({256 * kKiB, 32 * kMiB, 32 * kMiB});
@@ -182,11 +199,40 @@ MetricTotals collect_counters(Cluster& cluster) {
   return counters;
 }
 
+Status start_consumer(StreamConsumer& consumer, Cluster& cluster) {
+  const NodeId host = cluster.add_client({.hint_cache_bytes = 0});
+  Status status = consumer.start_reading(
+      [&]() -> AsyncClient& { return cluster.get_client(host).get_library(); });
+  cluster.get_simulation().crash_process(host);
+  return status;
+}
+
+// A copy lacks the earlier log, so a group can lose that with all of its earlier disks.
+Status check_consumer(StreamConsumer& consumer, Cluster& cluster, const RunOptions& options,
+                      MetricTotals& counters) {
+  const Status status =
+      consumer.check_changes(cluster.get_history(), cluster.get_monitor().get_view());
+  counters["sim_stream_changes_total"] = static_cast<std::int64_t>(consumer.get_change_count());
+  const bool can_lose_log =
+      (options.fault_classes.contains("damage") || options.fault_classes.contains("disk")) &&
+      counters["replication_copies_total"] + counters["damaged_files_total"] +
+              counters["log_gaps_total"] >
+          0;
+  const bool is_expected = status.get_code() == ErrorCode::kExpired
+                               ? can_lose_log
+                               : status.get_code() == ErrorCode::kFailedPrecondition &&
+                                     cluster.get_monitor().has_seen_declaration();
+  if (is_expected) {
+    counters["sim_stream_failures_total"] = 1;
+  }
+  return is_expected ? Status() : status;
+}
+
 }  // namespace
 
 std::set<std::string> list_fault_classes() {
   std::set<std::string> names = FaultInjector::list_fault_classes();
-  names.insert("clock");
+  names.insert({"clock", "stream"});
   return names;
 }
 
@@ -194,24 +240,41 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random, options);
   cluster_options.has_range_workload = seed % 4 == 0;
+  cluster_options.has_slice_workload = options.runs_slices;
   Cluster cluster(cluster_options);
+  WitnessedLogCheck witnessed_log_check(cluster.get_simulation(), cluster.get_monitor());
+  cluster.get_simulation().set_keeps_shared_memory(seed % 3 != 0);
   log_config(cluster.get_simulation().get_config());
   if (const Status status = cluster.start(); !status.is_ok()) {
     return {make_error(status.get_code(), "the start failed: {}", status), {}};
   }
+  StreamConsumer consumer(cluster.get_simulation().get_scheduler(), ~seed, [&]() -> AsyncClient& {
+    return cluster.get_client(cluster.get_client_hosts().front()).get_library();
+  });
+  const bool has_consumer = options.fault_classes.contains("stream") &&
+                            (seed % 5 == 2 || options.fault_classes != list_fault_classes());
+  if (const Status status = has_consumer ? start_consumer(consumer, cluster) : Status();
+      !status.is_ok()) {
+    return {make_error(status.get_code(), "the start of the consumer failed: {}", status), {}};
+  }
   draw_service_times(random, cluster, options.saturates_workers);
   cluster.set_load(random.draw_element({50, 100, 200, 400}));
   // The stopped nodes must keep their disks and their partitions, and the whole log must fit.
-  const bool checks_takeover = (options.checks_takeover ||
-                                (seed % 8 == 5 && options.fault_classes == list_fault_classes())) &&
-                               cluster_options.config.replication.min_witness_log_bytes > kMiB;
+  const bool can_stop_survivors = cluster_options.config.replication.min_witness_log_bytes > kMiB;
+  const bool has_all_faults = options.fault_classes == list_fault_classes();
+  const bool checks_takeover = can_stop_survivors && !options.checks_restore_loss &&
+                               (options.checks_takeover || (seed % 8 == 5 && has_all_faults));
+  const bool checks_restore_loss =
+      can_stop_survivors && !checks_takeover &&
+      (options.checks_restore_loss || (seed % 16 == 7 && has_all_faults));
+  const bool stops_survivors = checks_takeover || checks_restore_loss;
   std::set<std::string> fault_classes = options.fault_classes;
   std::erase_if(fault_classes, [&](const std::string& name) {
-    return checks_takeover && (name == "damage" || name == "placement");
+    return stops_survivors && (name == "damage" || name == "placement");
   });
-  FaultInjector injector(cluster, fault_classes);
+  FaultInjector injector(cluster, witnessed_log_check, fault_classes);
   const std::vector<NodeId> survivors =
-      checks_takeover ? injector.stop_survivors() : std::vector<NodeId>();
+      stops_survivors ? injector.stop_survivors() : std::vector<NodeId>();
   // A short retention can expire the ID of a write that waits for a failover.
   if (random.draw_bool(0.3) && fault_classes == list_fault_classes() &&
       !cluster.has_short_outcome_retention()) {
@@ -226,7 +289,9 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   const int max_fault_count = random.draw_bool(0.03) ? 80 : 12;
   injector.inject_faults(mean_interval * random.draw_between(4, max_fault_count), mean_interval);
   injector.end_faults();
-  if (const Status status = checks_takeover ? injector.check_takeover(survivors) : Status();
+  if (const Status status = checks_takeover       ? injector.check_takeover(survivors)
+                            : checks_restore_loss ? injector.check_loss_during_restore(survivors)
+                                                  : Status();
       !status.is_ok()) {
     return {make_error(status.get_code(), "without the peers of the stopped nodes: {}",
                        status.get_message()),
@@ -246,8 +311,27 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
     return {make_error(status.get_code(), "after the loss of a group: {}", status.get_message()),
             {}};
   }
+  if (const Status status =
+          options.checks_exits || (seed % 8 == 3 && fault_classes == list_fault_classes())
+              ? injector.check_orderly_exits()
+              : Status();
+      !status.is_ok()) {
+    return {make_error(status.get_code(), "with orderly exits: {}", status.get_message()), {}};
+  }
+  if (const Status status = options.checks_exits || (seed % 8 == 1 && has_all_faults)
+                                ? injector.check_process_crashes()
+                                : Status();
+      !status.is_ok()) {
+    return {
+        make_error(status.get_code(), "with crashes on running hosts: {}", status.get_message()),
+        {}};
+  }
+  consumer.stop_disturbances();
   RunResult result{cluster.finish(), collect_counters(cluster)};
   result.counters.insert(injector.get_counters().begin(), injector.get_counters().end());
+  if (has_consumer && result.status.is_ok()) {
+    result.status = check_consumer(consumer, cluster, options, result.counters);
+  }
   return result;
 }
 
@@ -264,6 +348,9 @@ std::string format_arguments(std::uint64_t seed, const RunOptions& options) {
     }
   }
   arguments += options.saturates_workers ? " --saturate" : "";
+  arguments += options.runs_slices ? " --slices" : "";
+  arguments += options.checks_exits ? " --exits" : "";
+  arguments += options.checks_restore_loss ? " --restore-loss" : "";
   return options.checks_takeover ? arguments + " --takeover" : arguments;
 }
 

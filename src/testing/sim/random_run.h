@@ -17,8 +17,11 @@ struct RunOptions {
   std::uint16_t replica_count = 0;
   std::uint16_t worker_count = 0;
   TraceLevel trace_level = TraceLevel::kNone;
-  bool checks_takeover = false;  // In every run, and without waiting for a backfill.
+  bool checks_takeover = false;      // In every run, and without waiting for a backfill.
+  bool checks_exits = false;         // In every run.
+  bool checks_restore_loss = false;  // In every run.
   bool saturates_workers = false;
+  bool runs_slices = false;
 };
 
 struct RunResult {

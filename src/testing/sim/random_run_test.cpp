@@ -35,6 +35,14 @@ TEST(RandomRunTest, TraceIsReproducibleAndDoesNotChangeTheRun) {
   EXPECT_TRUE(traces[0] == traces[1]);
 }
 
+TEST(RandomRunTest, CleanStopDuringATakeoverKeepsEveryCommit) {
+  EXPECT_EQ(to_string(run_seed(1100000133, {}).status), "ok");
+}
+
+TEST(RandomRunTest, ReadErrorOfARestartedArbitratorKeepsTheEndOfItsLog) {
+  EXPECT_EQ(to_string(run_seed(1100004093, {}).status), "ok");
+}
+
 TEST(RandomRunTest, ArgumentsIncludeEveryOption) {
   EXPECT_EQ(format_arguments(7, {}), "--seed 7");
   EXPECT_EQ(format_arguments(7, {{"crash", "pause"}, 6, 3, 2}),

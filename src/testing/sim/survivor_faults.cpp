@@ -26,11 +26,16 @@ void FaultInjector::run_with_transient_fault(NodeId node) {
       [&] {
         run_with_stopped_node(cluster_, node, 500ms + duration);
         // Without another group, the new process and the arbitrator are no quorum until a view
-        // lists it: only the operator could rule out a view that its peers alone know.
+        // lists it, and one of the two has learned that: only the operator could rule out a view
+        // that its peers alone know.
+        const auto is_listed_at = [&](NodeId process) {
+          const View* view = monitor_.find_installed_view(process);
+          return view != nullptr &&
+                 contains_member(list_voters(*view), {node, simulation_.get_incarnation(node)});
+        };
         const auto is_voter = [&] {
           return simulation_.is_running(node) &&
-                 contains_member(list_voters(monitor_.get_view()),
-                                 {node, simulation_.get_incarnation(node)});
+                 (is_listed_at(node) || is_listed_at(kArbitratorId));
         };
         if (count_started_groups(monitor_.get_view()) == 1) {
           std::ignore = cluster_.run_until(is_voter, 2s);

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "cluster/durability/epoch_messages.h"
 #include "common/errors.h"
 #include "testing/sim/fault_injector.h"
 #include "testing/sim/transient_faults.h"
@@ -44,6 +45,13 @@ Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
   }
   cluster_.set_disabled_nodes({});
   const std::uint32_t generation = monitor_.get_view().get_generation();
+  // A node that was absent during the write can return with the request of an earlier cluster stop.
+  const auto has_stopped = std::make_shared<bool>(false);
+  simulation_.add_observer([has_stopped, generation](const FrameEvent& event) {
+    const auto announcement = event.decode_as<EpochAnnouncement>();
+    *has_stopped |= announcement && announcement->announced.generation == generation &&
+                    announcement->stop_phase >= StopPhase::kStopped;
+  });
   for (const NodeId survivor : survivors) {
     for (const NodeId peer : crash_peers(survivor)) {
       simulation_.get_disk(peer).set_image({});
@@ -52,9 +60,73 @@ Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
   ++counters_["sim_takeover_checks_total"];
   cluster_.end_faults();
   TESSDB_RETURN_IF_ERROR(cluster_.wait_until_healthy());
+  if (*has_stopped && monitor_.get_view().get_generation() == generation + 1) {
+    // The start after a clean stop is a recovery, which must keep every acknowledged commit.
+    cluster_.require_durability(generation);
+    ++counters_["sim_takeover_stops_total"];
+    return {};
+  }
   return monitor_.get_view().get_generation() == generation
              ? Status()
              : Status(ErrorCode::kFailedPrecondition, "P1: the takeover caused a cluster recovery");
+}
+
+void FaultInjector::start_recovery() {
+  const std::uint32_t generation = monitor_.get_view().get_generation();
+  const bool cuts_power = random_.draw_bool(0.7);
+  spdlog::info("{} all processes", cuts_power ? "cut the power of" : "crash");
+  for (const NodeId node : cluster_.list_processes()) {
+    cuts_power ? simulation_.cut_power(node) : simulation_.crash_process(node);
+    reading_witnesses_.insert(node);
+  }
+  cluster_.end_faults();
+  std::ignore =
+      cluster_.run_until([&] { return monitor_.get_view().get_generation() > generation; }, 2s);
+  cluster_.run_for(random_.draw_duration({{}, random_.draw_element<Duration>({2ms, 20ms, 200ms})}));
+}
+
+Status FaultInjector::check_loss_during_restore(const std::vector<NodeId>& survivors) {
+  const NodeId survivor = random_.draw_element(survivors);
+  if (!cluster_.write_all_keys().is_ok() || !witnessed_log_check_.is_covered(survivor)) {
+    cluster_.set_disabled_nodes({});
+    return {};
+  }
+  for (std::uint64_t count = random_.draw_below(4); count > 0; --count) {
+    start_recovery();
+  }
+  cluster_.set_disabled_nodes({});
+  if (!witnessed_log_check_.is_covered(survivor)) {
+    return {};
+  }
+  const std::vector<NodeId> peers = crash_peers(survivor);
+  damaged_node_ = peers.front();
+  for (const NodeId node : cluster_.list_processes()) {
+    if (std::ranges::count(peers, node) > 0) {
+      simulation_.get_disk(node).set_image({});
+    } else if (random_.draw_bool(0.7)) {
+      spdlog::info("cut the power of node {}", node);
+      simulation_.cut_power(node);
+      reading_witnesses_.insert(node);
+    }
+  }
+  ++counters_["sim_restore_loss_checks_total"];
+  cluster_.end_faults();
+  // The smallest pieces and segments give a witness thousands of files, each of which it syncs.
+  if (!cluster_.run_until([&] { return reading_witnesses_.empty(); }, 1min)) {
+    return {ErrorCode::kUnavailable, "a witness has not read its files within a minute"};
+  }
+  if (cluster_.wait_until_healthy(5s).is_ok()) {
+    return {};
+  }
+  // Without the erased nodes, the others may be no quorum, or may not know the durable epoch.
+  cluster_.set_disabled_nodes(crash_peers(survivor));
+  const Status status =
+      cluster_.get_operator().run_command(survivor, DeclareStoppedCommand{peers}, 30s);
+  spdlog::info("declaration: {}", status);
+  ++counters_["sim_restore_loss_declarations_total"];
+  cluster_.set_disabled_nodes({});
+  cluster_.end_faults();
+  return cluster_.wait_until_healthy();
 }
 
 }  // namespace tessdb::sim

@@ -103,7 +103,9 @@ class Disk::MountedFile final : public File {
     check_alignment(offset, bytes);
     TESSDB_RETURN_IF_ERROR(disk_.begin_operation(mount_number_, DiskOperation::kWrite, name_));
     Status status;
-    if (disk_.conditions_.is_full && offset + bytes.size() > inode_->content.size()) {
+    if (const std::uint64_t size = inode_->content.size();
+        offset + bytes.size() > size &&
+        offset + bytes.size() - size > disk_.count_available_bytes()) {
       status = make_full_error(name_);
       bytes =
           bytes.substr(0, disk_.random_.draw_below(bytes.size() + 1) / kSectorSize * kSectorSize);
@@ -135,6 +137,15 @@ class Disk::MountedFile final : public File {
 
   Result<std::uint64_t> get_size() override { return inode_->content.size(); }
 
+  Result<std::span<char>> resize_mapping(std::size_t size) override {
+    TESSDB_RETURN_IF_ERROR(disk_.begin_operation(mount_number_, DiskOperation::kTruncate, name_));
+    if (disk_.conditions_.is_full && size > inode_->content.size()) {
+      return make_full_error(name_);
+    }
+    inode_->content.resize(size);
+    return std::span(inode_->content);
+  }
+
  private:
   void check_alignment(std::uint64_t offset, ByteView bytes) const {
     const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
@@ -160,7 +171,7 @@ class Disk::MountedFileSystem final : public FileSystem {
       if (!options.create) {
         return make_missing_error(name);
       }
-      if (disk_.conditions_.is_full) {
+      if (disk_.count_available_bytes() == 0) {
         return make_full_error(name);
       }
       disk_.change_directory({{}, name, std::make_shared<Inode>()});
@@ -190,6 +201,12 @@ class Disk::MountedFileSystem final : public FileSystem {
     disk_.durable_directory_ = disk_.directory_;
     disk_.unsynced_changes_.clear();
     return {};
+  }
+
+  std::optional<DiskSpace> measure_space() override {
+    return disk_.conditions_.total_bytes ? std::optional(DiskSpace{*disk_.conditions_.total_bytes,
+                                                                   disk_.count_available_bytes()})
+                                         : std::nullopt;
   }
 
   FileSystem* get_shared_memory() override {
@@ -285,6 +302,23 @@ void Disk::lose_power(double keep_probability) {
   }
 }
 
+std::uint64_t Disk::count_used_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [name, inode] : directory_) {
+    byte_count += inode->content.size();
+  }
+  return byte_count;
+}
+
+std::uint64_t Disk::count_available_bytes() const {
+  if (conditions_.is_full) {
+    return 0;
+  }
+  return conditions_.total_bytes
+             ? *conditions_.total_bytes - std::min(*conditions_.total_bytes, count_used_bytes())
+             : std::numeric_limits<std::uint64_t>::max();
+}
+
 DiskImage Disk::get_image() const {
   DiskImage image;
   for (const auto& [name, inode] : directory_) {
@@ -299,6 +333,12 @@ DiskImage Disk::get_durable_image() const {
     image[name] = inode->durable_content;
   }
   return image;
+}
+
+void Disk::remove_files_with_prefix(std::string_view prefix) {
+  DiskImage image = get_image();
+  std::erase_if(image, [&](const auto& file) { return file.first.starts_with(prefix); });
+  set_image(image);
 }
 
 void Disk::set_image(const DiskImage& image) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,8 @@ struct DiskConditions {
   // The next syncs of files fail. As on Linux, the affected writes stay readable and no later sync
   // makes them durable.
   std::uint32_t failing_sync_count = 0;
+  // The disk is full while its files have this size. Without it, its size is unknown.
+  std::optional<std::uint64_t> total_bytes;
 };
 
 // File contents by name.
@@ -64,6 +67,7 @@ class Disk {
   [[nodiscard]] DiskImage get_durable_image() const;
   // Unmounts and replaces all files, which models an empty, old or damaged disk.
   void set_image(const DiskImage& image);
+  void remove_files_with_prefix(std::string_view prefix);
   // Both change a file durably while it may be open. Precondition: the file exists.
   void overwrite_file(const std::string& file_name, std::uint64_t offset, ByteView bytes);
   void add_file(const std::string& file_name, const std::string& content);  // Unless it exists.
@@ -73,6 +77,7 @@ class Disk {
 
   // Returns what backs FileSystem::get_shared_memory. Both lose_power and set_image empty it.
   Disk& get_shared_memory();
+  [[nodiscard]] std::uint64_t count_used_bytes() const;
   DiskConditions& get_conditions() { return conditions_; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
@@ -95,6 +100,7 @@ class Disk {
   Status begin_operation(std::uint64_t mount_number, DiskOperation operation,
                          const std::string& name);
   void change_directory(DirectoryChange change);
+  [[nodiscard]] std::uint64_t count_available_bytes() const;
 
   Random random_;
   BlockFunction block_;

@@ -39,6 +39,9 @@ std::string format_endpoint(Endpoint endpoint) {
   if (endpoint.lane == kControlLane) {
     return fmt::format("n{}.control", endpoint.node);
   }
+  if (is_multiplexer_lane(endpoint.lane)) {
+    return fmt::format("n{}.multiplexer", endpoint.node);
+  }
   return endpoint.lane < kFirstDiskLane
              ? fmt::format("n{}.w{}", endpoint.node, endpoint.lane - kFirstWorkerLane)
              : fmt::format("n{}.disk{}", endpoint.node, endpoint.lane - kFirstDiskLane);

@@ -1,11 +1,28 @@
 #include "testing/sim_kernel/network.h"
 
+#include "channel/messages.h"
 #include "common/errors.h"
 
 namespace tessdb::sim {
 namespace {
 
 constexpr DurationRange kRetransmissionDelay{5ms, 400ms};
+
+// The interceptor also sees the frames in a segment of a channel. Its first action applies to the
+// whole segment, and so to the shared connection.
+FrameAction intercept_frame(const Network::Interceptor& interceptor, FrameEvent event) {
+  FrameAction action = interceptor(event);
+  if (const std::optional<ChannelSegment> segment = event.decode_as<ChannelSegment>()) {
+    event.sender.lane = segment->header.source_lane;
+    event.receiver.lane = segment->header.target_lane;
+    ByteView remainder = segment->bytes.bytes;
+    for (std::optional<Frame> frame;
+         action == FrameAction::kDeliver && (frame = consume_frame(remainder));) {
+      action = interceptor({event.sender, event.receiver, *frame});
+    }
+  }
+  return action;
+}
 
 }  // namespace
 
@@ -133,7 +150,8 @@ void Network::send_intercepted_frames(Socket& socket, ByteView frames) {
   while (!remainder.empty() && socket.is_open) {
     const std::size_t offset = frames.size() - remainder.size();
     const Frame frame = consume_frame(remainder).value();
-    const FrameAction action = interceptor({socket.owner->get_endpoint(), socket.peer_host, frame});
+    const FrameAction action =
+        intercept_frame(interceptor, {socket.owner->get_endpoint(), socket.peer_host, frame});
     if (action == FrameAction::kDeliver || !socket.is_open) {
       continue;
     }
@@ -157,6 +175,7 @@ void Network::send_intercepted_frames(Socket& socket, ByteView frames) {
 
 void Network::enqueue_packet(Socket& socket, ByteView frames, bool is_held) {
   const bool is_local = socket.peer_host.node == socket.owner->get_endpoint().node;
+  remote_packet_count_ += is_local ? 0 : 1;
   Duration latency =
       random_.draw_duration(is_local ? conditions_.local_latency : conditions_.latency);
   if (!is_local && conditions_.delay_probability > 0 &&
@@ -173,6 +192,19 @@ void Network::enqueue_packet(Socket& socket, ByteView frames, bool is_held) {
   socket.transmission_end_time =
       std::max(socket.transmission_end_time, scheduler_.get_time()) +
       (is_local ? Duration{} : conditions_.transmission_time_per_byte * std::ssize(frames));
+  if (const SiteLink& link = conditions_.site_link;
+      link.remote_hosts.contains(socket.owner->get_endpoint().node) !=
+      link.remote_hosts.contains(socket.peer_host.node)) {
+    socket.transmission_end_time += link.transmission_time_per_byte * std::ssize(frames);
+    latency += link.delay;
+  }
+  if (const auto link = conditions_.host_links.find(socket.owner->get_endpoint().node);
+      !is_local && link != conditions_.host_links.end()) {
+    TimePoint& end_time = host_transmission_end_times_[link->first];
+    end_time = std::max(end_time, scheduler_.get_time()) +
+               link->second.transmission_time_per_byte * std::ssize(frames);
+    latency += (end_time - scheduler_.get_time()) + random_.draw_duration(link->second.delay);
+  }
   socket.packets.push_back({socket.transmission_end_time + latency, std::string(frames), is_held});
   socket.packet_bytes += frames.size();
   schedule_delivery(socket);

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/actor.h"
@@ -17,6 +18,19 @@ namespace tessdb::sim {
 
 // Each process has its own host, which a NodeId names. Hosts from this one on run clients.
 inline constexpr NodeId kFirstClientHost{1000};
+
+// Applies to all packets that one host sends to others.
+struct HostLink {
+  DurationRange delay;
+  Duration transmission_time_per_byte{};  // Its connections share one queue.
+};
+
+// Applies to the packets between `remote_hosts` and all other hosts.
+struct SiteLink {
+  std::set<NodeId> remote_hosts;
+  Duration delay{};                       // In each direction.
+  Duration transmission_time_per_byte{};  // Limits the rate of each connection.
+};
 
 // May be changed at any time.
 struct NetworkConditions {
@@ -33,6 +47,8 @@ struct NetworkConditions {
   DurationRange retransmission_timeout{500ms, 5s};
   std::size_t socket_buffer_bytes = 256 * kKiB;
   Duration transmission_time_per_byte{};  // Limits the rate of each connection between hosts.
+  std::map<NodeId, HostLink> host_links;
+  SiteLink site_link;
 };
 
 // A frame with the hosts and lanes of both ends; a client appears with its host.
@@ -84,6 +100,8 @@ class Network {
   Network(Scheduler& scheduler, std::uint64_t seed) : scheduler_(scheduler), random_(seed) {}
 
   NetworkConditions& get_conditions() { return conditions_; }
+  // Counts the packets that have been sent between hosts.
+  [[nodiscard]] std::int64_t get_remote_packet_count() const { return remote_packet_count_; }
 
   // Blocks the packets from host `sender` to host `receiver`. They are retransmitted with backoff.
   void block_direction(NodeId sender, NodeId receiver) { blocked_.insert({sender, receiver}); }
@@ -161,7 +179,9 @@ class Network {
   std::deque<Socket> sockets_;  // Never shrinks, because events point into it.
   boost::unordered_flat_map<SocketKey, Socket*> sending_sockets_;
   std::map<SocketKey, std::uint32_t> lost_packet_counts_;
+  std::map<NodeId, TimePoint> host_transmission_end_times_;
   Lane next_connection_number_ = 1;
+  std::int64_t remote_packet_count_ = 0;
 };
 
 }  // namespace tessdb::sim

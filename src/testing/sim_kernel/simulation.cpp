@@ -1,5 +1,6 @@
 #include "testing/sim_kernel/simulation.h"
 
+#include "channel/multiplexer.h"
 #include "common/errors.h"
 
 namespace tessdb::sim {
@@ -99,14 +100,35 @@ void Simulation::start_process(NodeId host, const std::vector<Lane>& lanes,
   process.state = {.incarnation = {host < kFirstClientHost ? random_.draw_bits() | 1 : 0},
                    .clock_offset = random_.draw_duration({1min, 100h}),
                    .clock_rate = clock_rate};
+  if (host != kArbitratorId && !keeps_shared_memory_) {
+    get_disk(host).get_shared_memory().set_image({});
+  }
   process.file_system = get_disk(host).mount();
+  const auto add_thread = [&](Lane lane) -> Thread& {
+    return process.threads.try_emplace(lane, environment_, process.state, Endpoint{host, lane})
+        .first->second;
+  };
+  const bool is_client = host >= kFirstClientHost;
+  const bool has_multiplexer = has_multiplexers(get_config().topology, host);
   for (const Lane lane : lanes) {
     const Endpoint endpoint{host, lane};
-    Thread& thread =
-        process.threads.try_emplace(lane, environment_, process.state, endpoint).first->second;
+    Thread& thread = add_thread(lane);
+    if (is_client) {
+      thread.enable_channels({{kClientNodeId}, 0, 0, get_config().network});
+    } else if (has_multiplexer && is_worker_lane(lane)) {
+      thread.enable_channels({endpoint, 1,
+                              static_cast<std::uint32_t>(process.state.incarnation.value),
+                              get_config().network});
+    }
     process.contexts.push_back({get_config(), endpoint, process.state.incarnation,
-                                random_.draw_bits(), thread, thread.get_metrics(), process});
+                                random_.draw_bits(), thread.get_transport(), thread.get_metrics(),
+                                process, process.file_system->get_shared_memory()});
     thread.start_actor(factory(process.contexts.back(), *process.file_system));
+  }
+  if (has_multiplexer) {
+    Thread& thread = add_thread(kFirstMultiplexerLane);
+    thread.start_actor(
+        std::make_unique<Multiplexer>(thread, host, get_config().topology.get_worker_count(host)));
   }
   environment_.running_thread = calling_thread;
 }
@@ -125,10 +147,10 @@ void Simulation::cut_power(NodeId host) {
   get_disk(host).lose_power();
 }
 
-void Simulation::pause_process(NodeId host, Duration duration) {
+void Simulation::pause_process(NodeId host, Duration duration, PauseKind kind) {
   if (is_running(host)) {
     for (auto& [lane, thread] : running_processes_.at(host)->threads) {
-      thread.pause_until(get_time() + duration);
+      thread.pause_until(get_time() + duration, kind);
     }
   }
 }

@@ -38,8 +38,9 @@ class Simulation {
   Random& get_random() { return random_; }
   Disk& get_disk(NodeId host);
 
-  // Starts a new incarnation with one actor for each of `lanes`. Its clock has a random offset and
-  // runs `clock_rate` times as fast as simulated time. Precondition: `host` runs no process.
+  // Starts a new incarnation with one actor for each of `lanes`, and a multiplexer if it has
+  // several workers. Its clock has a random offset and runs `clock_rate` times as fast as simulated
+  // time. Precondition: `host` runs no process.
   void start_process(NodeId host, const std::vector<Lane>& lanes, const ActorFactory& factory,
                      double clock_rate = 1);
   // Starts one actor on a new host and returns its endpoint. Nodes see a client with Role::kAdmin.
@@ -48,13 +49,19 @@ class Simulation {
   void crash_process(NodeId host);
   // The host is silent until its next process starts, and its disk loses unsynced writes.
   void cut_power(NodeId host);
+  // Otherwise a data node starts as in a new container, without its predecessor's shared memory.
+  void set_keeps_shared_memory(bool keeps) { keeps_shared_memory_ = keeps; }
   // Crashes every process and destroys its actors. Not from an event.
   void destroy_processes();
   // Each replaces an earlier pause, so a `duration` of zero resumes. A stopped host is ignored.
-  void pause_process(NodeId host, Duration duration);
+  void pause_process(NodeId host, Duration duration, PauseKind kind = PauseKind::kStopped);
   void pause_thread(Endpoint endpoint, Duration duration, PauseKind kind = PauseKind::kStopped);
   // Sets the time between a thread's becoming runnable and its running, which determines batching.
   void set_wake_latency(DurationRange latency) { environment_.wake_latency = latency; }
+
+  // From now on, each iteration of a thread without disk I/O lasts as long as its real CPU time,
+  // and its frames leave afterwards. Runs are then no longer reproducible, so no test may call it.
+  void charge_cpu_time() { environment_.charges_cpu_time = true; }
 
   // Applies to the workers of the host's current and later processes.
   void set_service_time(NodeId host, const ServiceTime& service_time) {
@@ -107,6 +114,7 @@ class Simulation {
   NodeId next_client_host_ = kFirstClientHost;
   ExitHandler exit_handler_;
   MetricTotals ended_process_counters_;
+  bool keeps_shared_memory_ = false;
 };
 
 }  // namespace tessdb::sim

@@ -1,15 +1,37 @@
 #include "testing/sim_kernel/thread.h"
 
 #include <boost/context/fixedsize_stack.hpp>
+#include <ctime>
 
-#include "common/errors.h"
+#include "protocol/frame_rules.h"
 
 namespace tessdb::sim {
 namespace {
 
 constexpr Duration kDeferredFlushDelay = 10ms;
-constexpr std::size_t kClientReadBytes = 32 * kKiB;  // As in a server's ReadScheduler.
 constexpr std::size_t kFiberStackBytes = 512 * kKiB;
+
+Duration read_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// Includes those in the segments of channels.
+std::int64_t count_frames(ByteView frames) {
+  std::int64_t count = 0;
+  while (const std::optional<Frame> frame = consume_frame(frames)) {
+    if (frame->type != IncomingSegment::kType) {
+      ++count;
+      continue;
+    }
+    for (ByteView bytes = decode<IncomingSegment>(frame->payload).value().segment.bytes.bytes;
+         consume_frame(bytes);) {
+      ++count;
+    }
+  }
+  return count;
+}
 
 }  // namespace
 
@@ -36,6 +58,9 @@ void Thread::start_actor(std::unique_ptr<Actor> actor) {
 
 void Thread::stop_actor(bool flushes_frames) {
   if (flushes_frames) {
+    if (channels_) {
+      channels_->flush();
+    }
     flush_queues(kNever);
   }
   is_stopped_ = true;
@@ -62,7 +87,7 @@ std::optional<ThreadProgress> Thread::get_progress() const {
                                         ? std::min(now, paused_until_).time_since_epoch()
                                         : Duration{},
                         .iteration_count = iteration_count_,
-                        .busy_time = total_service_time_ + descheduled_time_,
+                        .busy_time = get_busy_time(),
                         .descheduled_time = descheduled_time_};
 }
 
@@ -116,6 +141,14 @@ void Thread::close_link(Endpoint peer) {
   }
 }
 
+// A shared connection stays while it is making progress, as in a server.
+bool Thread::reset_link(Endpoint peer) {
+  const Network& network = environment_.network;
+  return (!is_multiplexer_lane(peer.lane) || network.is_blocked(endpoint_.node, peer.node) ||
+          network.is_blocked(peer.node, endpoint_.node)) &&
+         Transport::reset_link(peer);
+}
+
 void Thread::push_event(SocketEvent event) {
   inbox_.push_back(std::move(event));
   wake_up();
@@ -152,19 +185,19 @@ void Thread::run_if_due() {
 
 Duration Thread::select_events() {
   const auto entry = environment_.service_times.find(endpoint_.node);
-  const bool is_worker = endpoint_.lane >= kFirstWorkerLane && endpoint_.lane < kFirstDiskLane;
+  const bool is_worker = is_worker_lane(endpoint_.lane);
   const ServiceTime service_time =
       is_worker && entry != environment_.service_times.end() ? entry->second : ServiceTime();
   std::size_t client_bytes = 0;
   const auto can_read_client = [&] {
-    return !is_client_input_paused_ && (service_time.is_zero() || client_bytes < kClientReadBytes);
+    return !is_client_input_paused_ && (service_time.is_zero() || client_bytes < kClientReadTarget);
   };
   Duration duration{};
   const auto select_event = [&](SocketEvent& event) {
     client_bytes += event.peer.is_client() ? event.frames.size() : 0;
     duration += service_time.per_packet + service_time.per_byte * std::ssize(event.frames);
-    for (ByteView remainder = event.frames; consume_frame(remainder);) {
-      duration += service_time.per_frame;
+    if (!service_time.is_zero()) {
+      duration += service_time.per_frame * count_frames(event.frames);
     }
     current_events_.push_back(std::move(event));
   };
@@ -186,12 +219,17 @@ Duration Thread::select_events() {
 }
 
 void Thread::run_iteration() {
+  if (postponed_poll_time_) {
+    return finish_iteration(*std::exchange(postponed_poll_time_, std::nullopt));
+  }
   if (const Duration duration = current_events_.empty() ? select_events() : Duration();
       duration > Duration()) {
     blocked_until_ = environment_.scheduler.get_time() + duration;
     schedule_run(blocked_until_);
     return;
   }
+  const bool is_charged = environment_.charges_cpu_time && endpoint_.lane < kFirstDiskLane;
+  const Duration initial_cpu_time = is_charged ? read_cpu_time() : Duration();
   for (const SocketEvent& event : current_events_) {
     handle_event(event);
   }
@@ -199,8 +237,17 @@ void Thread::run_iteration() {
     return;
   }
   ++iteration_count_;
-  const TimePoint poll_time = to_simulated_time(actor_->poll(read_clock()));
+  const TimePoint poll_time = to_simulated_time(get_receiver().poll(read_clock()));
   current_events_.clear();
+  if (!is_charged) {
+    return finish_iteration(poll_time);
+  }
+  postponed_poll_time_ = poll_time;
+  blocked_until_ = environment_.scheduler.get_time() + (read_cpu_time() - initial_cpu_time);
+  schedule_run(blocked_until_);
+}
+
+void Thread::finish_iteration(TimePoint poll_time) {
   const TimePoint now = environment_.scheduler.get_time();
   const TimePoint flush_time = flush_queues(now);
   const bool has_input =
@@ -217,21 +264,44 @@ void Thread::handle_event(const SocketEvent& event) {
   if (event.failure && !is_stopped_) {
     discard_queue(event.peer);
     environment_.network.acknowledge_failure(*this, event.peer);
-    actor_->handle_link_failure(event.peer, *event.failure, "simulated link failure", now);
+    get_receiver().handle_link_failure(event.peer, *event.failure, "simulated link failure", now);
   }
   const bool is_client = event.peer.is_client();
+  if (!channels_ || !is_multiplexer_lane(event.peer_host.lane)) {
+    sending_host_ = event.peer_host;
+  }
   for (ByteView remainder = event.frames; !remainder.empty() && !is_stopped_;) {
     const Frame frame = consume_frame(remainder).value();
+    get_receiver().handle_message(
+        {event.peer, event.incarnation, is_client ? Role::kAdmin : Role::kNode,
+         is_client ? "admin" : "", frame.type, frame.payload},
+        now);
+  }
+  sending_host_.reset();
+}
+
+// An observer sees every client of a channel on the first client host.
+void Thread::handle_message(const Message& message, TimePoint now) {
+  const Endpoint sender = sending_host_.value_or(
+      message.sender.is_client() ? get_control_endpoint(kFirstClientHost) : message.sender);
+  if (!is_stopped_) {
     for (const FrameObserver& observer : environment_.observers) {
-      observer({event.peer_host, endpoint_, frame});
-    }
-    if (!is_stopped_) {
-      actor_->handle_message({event.peer, event.incarnation, is_client ? Role::kAdmin : Role::kNode,
-                              is_client ? "admin" : "", frame.type, frame.payload},
-                             now);
+      observer({sender, endpoint_, {message.type, message.payload}});
     }
   }
+  if (!is_stopped_) {
+    actor_->handle_message(message, now);
+  }
 }
+
+void Thread::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                                 TimePoint now) {
+  if (!is_stopped_) {
+    actor_->handle_link_failure(peer, failure, reason, now);
+  }
+}
+
+TimePoint Thread::poll(TimePoint now) { return is_stopped_ ? kNever : actor_->poll(now); }
 
 TimePoint Thread::flush_queues(TimePoint time) {
   TimePoint next_flush_time = kNever;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "channel/channel_transport.h"
 #include "testing/sim_kernel/network.h"
 
 namespace tessdb::sim {
@@ -39,6 +40,7 @@ struct ThreadEnvironment {
   Random& random;
   DurationRange wake_latency = kDefaultWakeLatency;
   std::map<NodeId, ServiceTime> service_times;  // The other hosts are infinitely fast.
+  bool charges_cpu_time = false;                // See Simulation::charge_cpu_time.
   std::list<FrameObserver> observers;
   Thread* running_thread = nullptr;
 };
@@ -54,10 +56,16 @@ struct ProcessState {
 
 // The event loop and transport of one actor. A disk lane runs on a fiber, so that other threads
 // run, and faults occur, while it is blocked in a file system call.
-class Thread final : public Transport, public SocketOwner {
+class Thread final : public Transport, public SocketOwner, private Actor {
  public:
   Thread(ThreadEnvironment& environment, const ProcessState& process, Endpoint endpoint);
 
+  // Lets the actor's links share connections. Call it before get_transport.
+  void enable_channels(ChannelOptions options) {
+    channels_.emplace(*this, std::move(options), metrics_).set_actor(*this);
+  }
+  // Returns the transport for the actor.
+  Transport& get_transport() { return channels_ ? static_cast<Transport&>(*channels_) : *this; }
   void start_actor(std::unique_ptr<Actor> actor);
   // The actor receives no more calls. Safe at any time, also during one of the actor's calls.
   void stop_actor(bool flushes_frames);
@@ -75,12 +83,16 @@ class Thread final : public Transport, public SocketOwner {
   [[nodiscard]] Actor& get_actor() const { return *actor_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] std::optional<ThreadProgress> get_progress() const;
+  [[nodiscard]] Duration get_busy_time() const override {
+    return total_service_time_ + descheduled_time_;
+  }
   MetricRegistry& get_metrics() { return metrics_; }
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override;
   [[nodiscard]] std::size_t get_queued_bytes(Endpoint receiver) const override;
   [[nodiscard]] std::uint32_t count_lost_packets(Endpoint receiver) const override;
   void close_link(Endpoint peer) override;
+  bool reset_link(Endpoint peer) override;
   void set_client_input_paused(bool is_paused) override { is_client_input_paused_ = is_paused; }
 
   [[nodiscard]] Endpoint get_endpoint() const override { return endpoint_; }
@@ -94,12 +106,20 @@ class Thread final : public Transport, public SocketOwner {
     TimePoint flush_time = kNever;  // kNever if the receiver is not in `pending_receivers_`.
   };
 
+  // These pass the input of the actor on, after the channels have unpacked it.
+  void handle_message(const Message& message, TimePoint now) override;
+  void handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
+                           TimePoint now) override;
+  TimePoint poll(TimePoint now) override;
+  Actor& get_receiver() { return channels_ ? static_cast<Actor&>(*channels_) : *this; }
+
   void schedule_run(TimePoint time);
   void run_if_due();
   void run_iteration();
   // Moves the input of one iteration to `current_events_`, and returns its service time.
   Duration select_events();
   void handle_event(const SocketEvent& event);
+  void finish_iteration(TimePoint poll_time);
   // Sends the queues that are due at `time`. Returns the earliest flush time of the others.
   TimePoint flush_queues(TimePoint time);
   void discard_queue(Endpoint receiver);
@@ -110,7 +130,9 @@ class Thread final : public Transport, public SocketOwner {
   const ProcessState& process_;
   Endpoint endpoint_;
   MetricRegistry metrics_;
+  std::optional<ChannelTransport> channels_;
   std::unique_ptr<Actor> actor_;
+  std::optional<Endpoint> sending_host_;  // Of the current event, unless it is from a multiplexer.
   bool is_stopped_ = false;
 
   TimePoint run_time_ = kNever;
@@ -121,6 +143,7 @@ class Thread final : public Transport, public SocketOwner {
   Duration total_service_time_{};
   std::int64_t iteration_count_ = 0;
   TimePoint blocked_until_;
+  std::optional<TimePoint> postponed_poll_time_;  // Present while an iteration's CPU time passes.
   boost::context::fiber fiber_;
   boost::context::fiber scheduler_fiber_;
 

@@ -169,7 +169,7 @@ struct Evaluator {
   std::optional<Cells> new_row{};
   int write_count = 0;
   std::map<std::pair<std::string, Cells>, int> write_numbers{};  // Of each row's last write.
-  // By table, row and unique key: the last operation that assigned the key.
+  // By table, row and unique key: the last operation that changed the value of the key.
   std::map<std::tuple<std::string, Cells, std::string>, std::uint32_t> key_operations{};
 };
 
@@ -298,29 +298,20 @@ class OperationModel {
       table_->rows.erase(entry);
     } else if (operation_.kind != OperationKind::kRead) {
       const Cells row = exists ? build_changed_row(key, entry->second) : build_inserted_row(key);
-      evaluator_.new_row = table_->rows[key] = row;
-      evaluator_.write_numbers[{operation_.table, key}] = ++evaluator_.write_count;
       for (const UniqueKeySchema& unique_key : table_->schema.unique_keys) {
-        if (!exists || assigns_key_column(unique_key)) {
+        if (!exists || table_->project_row(row, unique_key.columns) !=
+                           table_->project_row(entry->second, unique_key.columns)) {
           evaluator_.key_operations[{operation_.table, key, unique_key.name}] =
               evaluator_.results.size();
         }
       }
+      evaluator_.new_row = table_->rows[key] = row;
+      evaluator_.write_numbers[{operation_.table, key}] = ++evaluator_.write_count;
     }
     Cells& result =
         outcome_.rows.emplace_back(operation_.returns_all_columns ? *evaluator_.new_row : Cells());
     std::ranges::copy(evaluator_.evaluate_list(operation_.returned_values),
                       std::back_inserter(result));
-  }
-
-  // Applies to a row that exists.
-  [[nodiscard]] bool assigns_key_column(const UniqueKeySchema& key) const {
-    const std::vector<Assignment>& assignments = operation_.conflict_assignments.empty()
-                                                     ? operation_.assignments
-                                                     : operation_.conflict_assignments;
-    return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
-      return std::ranges::count(key.columns, assignment.column) > 0;
-    });
   }
 
   Cells build_changed_row(const Cells& key, const Cells& row) {
@@ -374,17 +365,13 @@ class OperationModel {
 // final value.
 void add_violating_operations(const ModelTable& table, const UniqueKeySchema& key,
                               const Evaluator& evaluator, std::set<std::int64_t>& operations) {
-  const std::map<Cells, Cells>& old_rows = evaluator.database.at(table.schema.name).rows;
   std::map<Cells, std::multiset<std::int64_t>> writers;  // -1 stands for an unchanged value.
   for (const auto& [primary_key, row] : table.rows) {
     const Cells entry = table.project_row(row, key.columns);
-    const auto old_row = old_rows.find(primary_key);
-    const bool is_unchanged =
-        old_row != old_rows.end() && table.project_row(old_row->second, key.columns) == entry;
+    const auto change = evaluator.key_operations.find({table.schema.name, primary_key, key.name});
     if (!has_null(entry)) {
-      writers[entry].insert(is_unchanged ? -1
-                                         : std::int64_t{evaluator.key_operations.at(
-                                               {table.schema.name, primary_key, key.name})});
+      writers[entry].insert(
+          change == evaluator.key_operations.end() ? -1 : std::int64_t{change->second});
     }
   }
   for (const auto& [entry, indexes] : writers) {

@@ -2,25 +2,27 @@
 
 namespace tessdb {
 
-std::span<const AccessBatch::Part> AccessBatch::encode_parts() {
-  merge_accesses(accesses_);
-  encoded_.clear();
-  end_offsets_.clear();
+std::span<const AccessBatch::Part> AccessBatch::list_parts() {
+  if (accesses_.size() > 1) {
+    merge_accesses(accesses_);
+  }
   parts_.clear();
   for (const RowAccess& access : accesses_) {
     if (parts_.empty() || parts_.back().partition != access.partition) {
-      parts_.push_back({access.partition});
-      end_offsets_.push_back(0);
+      parts_.push_back({access.partition, {&access, 1}});
+    } else {
+      parts_.back().accesses = {parts_.back().accesses.data(), &access + 1};
     }
-    encode(encoded_, access);
-    end_offsets_.back() = encoded_.size();
-  }
-  std::size_t offset = 0;
-  for (std::size_t index = 0; index < parts_.size(); ++index) {
-    parts_[index].accesses = encoded_.get_view().substr(offset, end_offsets_[index] - offset);
-    offset = end_offsets_[index];
   }
   return parts_;
+}
+
+ByteView AccessBatch::encode_accesses(const Part& part) {
+  encoded_.clear();
+  for (const RowAccess& access : part.accesses) {
+    encode(encoded_, access);
+  }
+  return encoded_.get_view();
 }
 
 }  // namespace tessdb

@@ -68,8 +68,8 @@ void Attempt::require_read_confirmations(std::size_t step_count) {
 void Attempt::send_aborts(const std::optional<DeciderRefusal>& refusal) {
   for (const Step& step : steps_) {
     if ((takes_locks(step.kind) || step.is_pending) && !environment_.is_offline(step.partition)) {
-      environment_.context.transport.send(environment_.get_primary_endpoint(step.partition),
-                                          Resolution{step.partition, id_, std::nullopt, refusal});
+      environment_.send_message(environment_.get_primary_endpoint(step.partition),
+                                Resolution{step.partition, id_, std::nullopt, refusal});
     }
   }
 }
@@ -111,7 +111,8 @@ bool Attempt::record_vote(const Vote& vote) {
   step->is_pending = false;
   --pending_vote_count_;
   if (vote.kind != VoteKind::kRetry) {
-    environment_.admission.record_answer(std::move(step->permit), send_time_, environment_.now);
+    environment_.admission.record_answer(std::move(step->permit), send_time_, vote.has_idle_time,
+                                         environment_.now);
   }
   step->fingerprint = vote.fingerprint;
   if (vote.kind == VoteKind::kUnchanged) {

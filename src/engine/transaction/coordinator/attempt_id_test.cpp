@@ -43,9 +43,7 @@ TEST_F(AttemptIdTest, DelayedStepOfADependentAttemptDoesNotCountForThePlannedOne
     return frame.receiver == get_primary({2}).endpoint ||
            frame.receiver == get_primary({3}).endpoint;
   };
-  auto broadcast = build_request(program, {});
-  broadcast.fields.flags = kAllowBroadcastFlag;
-  const RequestId request = send_request(broadcast);
+  const RequestId request = send_request(build_request(program, {}));
   run_for(20ms);
   EXPECT_GT(sum_counter("large_attempts_total"), 0);
   should_hold = nullptr;

@@ -22,13 +22,14 @@ TransactionKind classify_request(PrimaryPartition& primary, const TransactionReq
   WorkerEnvironment& environment = primary.environment;
   InternedProgram& program = request.get_program();
   const Catalog& catalog = primary.state.get_catalog();
-  const bool is_plannable = program.encoded.empty() ||
-                            (request.get_fields().schema_version == catalog.get_version() &&
-                             environment.programs.compile(program, catalog).is_ok() &&
-                             bind_execute_request(request.get_fields(), *program.compiled,
-                                                  environment.topology, environment.bound_program)
-                                 .is_ok() &&
-                             can_plan(environment.bound_program, primary.id));
+  const bool is_plannable =
+      program.encoded.empty() ||
+      (request.get_fields().schema_version == catalog.get_version() &&
+       environment.programs.compile(program, catalog).is_ok() &&
+       bind_execute_request(request.get_fields(), *program.compiled, environment.topology,
+                            environment.scratch.bound_program)
+           .is_ok() &&
+       can_plan(environment.scratch.bound_program, primary.id));
   return is_plannable ? TransactionKind::kPlannable : TransactionKind::kDependent;
 }
 
@@ -214,7 +215,7 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
   WorkerEnvironment& environment = home_.primary.environment;
   const AttemptId& attempt = handoff.attempt;
   const std::optional<PartitionId> initiator = attempt.initiator;
-  const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request.bytes);
+  const std::optional<ExecuteRequest> request = decode<ExecuteRequest>(handoff.request);
   bool are_steps_valid = !handoff.steps.empty() && (*handoff.steps.begin()).partition == initiator;
   for (const SentStep step : handoff.steps) {
     are_steps_valid &= step.partition.value < environment.topology.get_partition_count();
@@ -233,7 +234,7 @@ void Coordinator::handle_handoff(const Handoff& handoff) {
     }
     return;
   }
-  TransactionRequest stored_request(handoff.request.bytes, *request, *program);
+  TransactionRequest stored_request(handoff.request, *request, *program);
   stored_request.delegate_identity();
   const std::uint64_t number = create_number();
   auto transaction =

@@ -98,7 +98,7 @@ void DecisionService::answer_participant(const AttemptId& attempt, PartitionId p
   Resolution resolution{participant, attempt};
   if (delivery != deliveries_.end()) {
     resolution.decision = select_effects(primary_.state.get_decision(delivery->second.lsn), attempt,
-                                         participant, selected_effects_);
+                                         participant, primary_.scratch.selected_effects);
     primary_.environment.count_event("requested_commits_total",
                                      "Commits sent because a participant asked");
   } else {
@@ -107,7 +107,7 @@ void DecisionService::answer_participant(const AttemptId& attempt, PartitionId p
   }
   const Endpoint receiver = primary_.environment.get_primary_endpoint(participant);
   if (is_confirmed) {
-    primary_.environment.context.transport.send(receiver, resolution);
+    primary_.environment.send_message(receiver, resolution);
   } else {
     primary_.replies.queue_message(receiver, resolution);
   }
@@ -149,8 +149,11 @@ void DecisionService::send_decision(const OpenDecision& open, Delivery& delivery
     }
     primary_.replies.queue_message(
         primary_.environment.get_primary_endpoint(participant),
-        Resolution{participant, attempt,
-                   select_effects(decision, attempt, participant, selected_effects_)},
+        Resolution{.partition = participant,
+                   .attempt = attempt,
+                   .decision = select_effects(decision, attempt, participant,
+                                              primary_.scratch.selected_effects),
+                   .has_idle_time = primary_.environment.admission.has_idle_time()},
         urgency);
   }
 }

@@ -44,7 +44,6 @@ class DecisionService {
   }
   // Forgets acknowledged decisions. Returns the time of the next call.
   TimePoint poll();
-  void release_scratch_memory() { selected_effects_.clear_and_shrink(kMaxIdleScratchBytes); }
 
  private:
   struct Delivery {
@@ -67,7 +66,6 @@ class DecisionService {
   Buffer acknowledged_lsns_;
   Buffer acknowledged_attempts_;
   std::size_t effect_bytes_ = 0;  // The sum of Delivery::effect_size.
-  Buffer selected_effects_;
   TimePoint next_forget_time_;
   std::uint32_t immediate_commit_count_ = 0;  // The next commits that must not be deferred.
 };

@@ -26,7 +26,7 @@ bool DelegatedWrite::raise_budget() {
 
 bool DelegatedWrite::run_stage() {
   if (!environment_.admit_remote_write(get_age())) {
-    refuse(RefusalReason::kNotServing, environment_.epochs.write_refusal);
+    refuse(RefusalReason::kNotServing, environment_.write_admission.get_refusal());
     return false;
   }
   if (primary_.log.is_congested()) {

@@ -91,14 +91,14 @@ bool DependentRead::fetch_missing_rows() {
 
 void DependentRead::copy_home_rows() {
   WorkEvaluator& evaluator = environment_.evaluator;
-  const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
+  const std::span<const AccessBatch::Part> parts = environment_.scratch.access_batch.split_accesses(
       evaluator.get_output().accesses,
       [&](const RowAccess& access) { return access.partition == primary_.id; });
   if (parts.empty()) {
     return;
   }
   // The copies count toward the budget, and must leave most of it to the other partitions.
-  evaluator.evaluate(
+  evaluator.fetch_rows(
       primary_.state,
       {.partition = primary_.id, .accesses = parts.front().accesses, .budget = get_budget() / 8});
   has_home_copies_ = !evaluator.get_failure().is_set() && !evaluator.exceeds_budget();

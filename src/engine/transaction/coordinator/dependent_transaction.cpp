@@ -40,7 +40,7 @@ bool DependentTransaction::execute_program(PartitionId local_partition) {
   LocalWork work{local_partition, nullptr, get_fields().read_set, totals.results.get_view()};
   work.budget = get_budget() - WorkAmount{totals.used_work.step_count, totals.used_work.row_count};
   if (const Status status = bind_program(work); !status.is_ok()) {
-    refuse(RefusalReason::kInvalid, status);
+    refuse_unbound_request(status);
     return false;
   }
   if (const std::optional<Lock> lock = evaluate_work(work)) {
@@ -55,8 +55,15 @@ bool DependentTransaction::execute_program(PartitionId local_partition) {
   if (environment_.evaluator.get_output().has_stale_hint && handle_stale_hint()) {
     return false;
   }
+  const ExecutionOutput& output = environment_.evaluator.get_output();
+  if (is_write() ? !environment_.evaluator.get_failure().is_set() &&
+                       !admit_writes(output.write_set.get_view())
+                 : get_fields().flags.lease.mode != LeaseMode::kNone &&
+                       !lease_home_reads(output.accesses)) {
+    return false;
+  }
   // An execution that waits for a lock does not count, because contention must not exceed a limit.
-  totals.used_work += environment_.evaluator.get_output().used_work;
+  totals.used_work += output.used_work;
   if (is_budget_exhausted()) [[unlikely]] {
     if (raise_budget()) {
       return false;
@@ -79,6 +86,9 @@ std::optional<Lock> DependentTransaction::evaluate_work(LocalWork& work) {
     return evaluator.evaluate_dependent(primary_.state, environment_.topology, work, is_write());
   };
   work.checks_unique_keys = checks_unique_keys();
+  work.is_migration = is_migration();
+  work.slice_owner = get_fields().flags.slice_owner;
+  work.takes_leases = get_fields().flags.lease.mode != LeaseMode::kNone;
   work.lock_holder = find_home_lock_holder();
   const std::optional<Lock> lock = evaluate(predicts_branches_);
   if (!predicts_branches_ || !evaluator.get_output().has_predicted_branch) {
@@ -164,15 +174,15 @@ Status DependentTransaction::bind_program(LocalWork& work) {
     return {};
   }
   TESSDB_RETURN_IF_ERROR(environment_.programs.compile(program, primary_.state.get_catalog()));
-  work.program = &environment_.bound_program;
+  work.program = &environment_.scratch.bound_program;
   if (get_fields().hints.empty() && program.compiled->unique_key_operations.empty() &&
       !program.compiled->is_scan && !program.compiled->requires_dry_run &&
       (is_write() || program.compiled->is_read_only)) {
-    return environment_.bound_program.bind_without_routes(*program.compiled,
-                                                          get_fields().parameters.bytes);
+    return environment_.scratch.bound_program.bind_without_routes(*program.compiled,
+                                                                  get_fields().parameters.bytes);
   }
   return bind_execute_request(get_fields(), *program.compiled, environment_.topology,
-                              environment_.bound_program);
+                              environment_.scratch.bound_program);
 }
 
 bool DependentTransaction::lacks_rows() const {
@@ -193,7 +203,7 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
     }
     lock_home_keys(environment_.evaluator.list_dependent_locks(primary_.id, true), kind, 2);
   }
-  const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
+  const std::span<const AccessBatch::Part> parts = environment_.scratch.access_batch.split_accesses(
       accesses, [&](const RowAccess& access) { return access.partition != primary_.id; });
   if (!std::ranges::all_of(parts, [&](const auto& part) { return admit_step(part.partition); })) {
     return std::nullopt;
@@ -204,7 +214,7 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
     step.returns_read_set = false;
     step.confirms_read = confirms_read;
     extend_step(step);
-    step.accesses = part.accesses;
+    step.accesses = environment_.scratch.access_batch.encode_accesses(part);
     get_attempt().send_step(step);
   }
   return parts;

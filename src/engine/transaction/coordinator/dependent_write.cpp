@@ -9,18 +9,14 @@ namespace {
 
 // A handoff copies the request and the home's rows into one message.
 constexpr std::size_t kMaxHandoffSize = 4 * kMiB;
-// The result points into `key_storage`.
-PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition,
-                         Buffer& key_storage) {
+
+// The result points to a key of `accesses`.
+PredictedRow predict_row(std::span<const RowAccess> accesses, PartitionId partition) {
   const auto access = std::ranges::find_if(accesses, [&](const RowAccess& each) {
     return each.partition == partition && !each.is_reference && !each.read.is_prefix;
   });
-  if (access == accesses.end()) {
-    return {};
-  }
-  key_storage.clear();
-  key_storage.append(access->read.key);
-  return {access->read.table, key_storage.get_view()};
+  return access == accesses.end() ? PredictedRow()
+                                  : PredictedRow{access->read.table, access->read.key};
 }
 
 // Each partition logs the writes of reference tables. Unlike those of a planned transaction, they
@@ -50,8 +46,11 @@ void DependentWrite::release_permits(PartitionId partition) {
 
 void DependentWrite::handle_resolution(const Resolution& resolution) {
   if (resolution.decision && delegation_) {
-    for (AdmissionControl::Permit& permit : delegation_->permits) {
-      environment_.admission.record_answer(std::move(permit), delegation_->start_time,
+    auto& permits = delegation_->permits;
+    environment_.admission.record_answer(std::move(permits.front()), delegation_->start_time,
+                                         resolution.has_idle_time, environment_.now);
+    for (AdmissionControl::Permit& permit : std::span(permits).subspan(1)) {
+      environment_.admission.record_answer(std::move(permit), delegation_->start_time, std::nullopt,
                                            environment_.now);
     }
   }
@@ -75,7 +74,7 @@ void DependentWrite::refuse(RefusalReason reason, const Status& status) {
 }
 
 bool DependentWrite::begin_attempt() {
-  is_decider_ = false;
+  is_decider_ = get_fields().flags.slice_owner != 0;  // Final prepares cannot be handed off.
   unreserved_log_bytes_.clear();
   return DependentTransaction::begin_attempt();
 }
@@ -158,7 +157,7 @@ void DependentWrite::extend_step(StepRequest& step) {
 
 bool DependentWrite::hand_off(PartitionId decider) {
   WorkEvaluator& evaluator = environment_.evaluator;
-  const std::span<const AccessBatch::Part> parts = environment_.access_batch.split_accesses(
+  const std::span<const AccessBatch::Part> parts = environment_.scratch.access_batch.split_accesses(
       evaluator.get_output().accesses, [&](const RowAccess& access) {
         return access.partition != decider && (!access.is_reference || access.is_exclusive);
       });
@@ -176,9 +175,11 @@ bool DependentWrite::hand_off(PartitionId decider) {
     return true;
   }
   const auto own_part = std::ranges::find(parts, primary_.id, &AccessBatch::Part::partition);
-  const LocalWork work{.partition = primary_.id,
-                       .accesses = own_part == parts.end() ? ByteView() : own_part->accesses,
-                       .budget = get_budget()};
+  const LocalWork work{
+      .partition = primary_.id,
+      .accesses = own_part == parts.end() ? std::span<const RowAccess>() : own_part->accesses,
+      .budget = get_budget(),
+      .is_migration = is_migration()};
   const AttemptId attempt =
       make_handoff_attempt(decider, environment_.get_term(decider), primary_.id,
                            {primary_.log.get_term(), primary_.state.get_last_position().lsn});
@@ -193,17 +194,24 @@ bool DependentWrite::hand_off(PartitionId decider) {
     wait_for_key(lock->key_hash, lock->is_exclusive, record.ranges, record.locks);
     return true;
   }
+  if (!admit_writes({}, record.open_writes)) {
+    return true;
+  }
   if (RangeConflictFinder(primary_.state).overtakes_waiter(record, primary_.waiters)) {
     retry_attempt();
     return true;
   }
-  const PredictedRow predicted_row =
-      predict_row(evaluator.get_output().accesses, decider, environment_.predicted_key);
-  evaluator.evaluate(primary_.state, work);
+  const PredictedRow predicted_row = predict_row(evaluator.get_output().accesses, decider);
+  evaluator.fetch_rows(primary_.state, work);
   if (evaluator.get_failure().is_set() || evaluator.exceeds_budget() ||
       evaluator.get_output().results.size() + get_request().get_payload().size() >
           kMaxHandoffSize) {
     return false;
+  }
+  if (const std::optional<std::uint64_t> key =
+          evaluator.find_slice_conflict(primary_.state, work, true, record.open_writes)) {
+    wait_for_key(*key);
+    return true;
   }
   record.locks.push_back({hash_identity(get_fields().identity.value()), true});
   record.reserved_bytes = evaluator.get_output().memory_growth;
@@ -232,7 +240,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
                   .prepare_position = prepare_position,
                   .fetched_rows = environment_.evaluator.get_output().results.get_view(),
                   .predicted_row = predicted_row,
-                  .request = {get_request().get_payload()}};
+                  .request = get_request().get_payload()};
   if (get_fields().inline_program.empty()) {
     const InternedProgram& program = get_request().get_program();
     handoff.program_key = program.key;
@@ -240,7 +248,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
       handoff.program = program.encoded;
     }
   }
-  Buffer& sent_steps = environment_.sent_steps;
+  Buffer& sent_steps = environment_.scratch.sent_steps;
   sent_steps.clear();
   encode(sent_steps, SentStep{primary_.id, environment_.context.self});
   std::uint32_t step_index = 0;
@@ -253,7 +261,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
     step.coordinator = decider;
     step.budget = compute_share(step.budget, parts.size());
     step.returns_read_set = false;
-    step.accesses = part.accesses;
+    step.accesses = environment_.scratch.access_batch.encode_accesses(part);
     const Endpoint receiver = environment_.get_primary_endpoint(part.partition);
     environment_.context.transport.send(receiver, step);
     encode(sent_steps, SentStep{part.partition, receiver});

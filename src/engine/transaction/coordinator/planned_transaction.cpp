@@ -28,7 +28,7 @@ bool PlannedTransaction::begin_attempt() {
     return false;
   }
   if (const Status status = plan_.bind_request(primary_); !status.is_ok()) {
-    refuse(RefusalReason::kInvalid, status);
+    refuse_unbound_request(status);
     return false;
   }
   const auto exceeds_class = [&](RequestClass request_class) {
@@ -180,12 +180,19 @@ void PlannedTransaction::run_home() {
 }
 
 bool PlannedTransaction::evaluate_home(LocalWork work) {
+  work.is_migration = is_migration();
+  work.slice_owner = get_fields().flags.slice_owner;
   work.lock_holder = find_home_lock_holder();
   const std::optional<std::uint64_t> blocked_key = environment_.evaluator.evaluate_unless_blocked(
       primary_.state, work, get_fields().identity.has_value());
   if (blocked_key) {
     wait_for_key(*blocked_key, false, environment_.evaluator.list_ranges(work),
                  collect_locks(work, get_fields().identity.has_value()));
+    return false;
+  }
+  if (get_fields().identity && !environment_.evaluator.get_failure().is_set() &&
+      !get_attempt().get_totals().failure.is_set() &&
+      !admit_writes(environment_.evaluator.get_output().write_set.get_view())) {
     return false;
   }
   return !environment_.evaluator.exceeds_budget() || !RunningTransaction::raise_budget();

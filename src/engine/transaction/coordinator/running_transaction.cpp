@@ -2,6 +2,7 @@
 
 #include "common/backoff.h"
 #include "common/errors.h"
+#include "engine/program/program_errors.h"
 
 namespace tessdb {
 namespace {
@@ -42,7 +43,8 @@ RunningTransaction::RunningTransaction(const HomeServices& home, std::uint64_t n
       number_(number),
       // Any total order avoids deadlock. The age clock only makes this one fair.
       age_{compute_start_microseconds(environment_, request,
-                                      request.get_fields().flags.age_milliseconds * 1ms),
+                                      request.get_fields().flags.age_milliseconds * 1ms +
+                                          request.get_fields().flags.lease.get_lease_age()),
            number},
       request_(std::move(request)) {
   extend_deadline(get_fields().header.timeout_milliseconds);
@@ -128,6 +130,10 @@ bool RunningTransaction::raise_budget() {
   if (request_class_ == RequestClass::kLarge) {
     return false;
   }
+  if (request_class_ == RequestClass::kSmall && get_fields().flags.is_bounded) {
+    refuse(RefusalReason::kInvalid, make_unbounded_request_error());
+    return true;
+  }
   abort_attempt();
   ++admission_wait_count_;
   request_class_ =
@@ -144,6 +150,9 @@ void RunningTransaction::request_plan() {
 
 void RunningTransaction::wait_in_large_request_queue(bool is_retry) {
   const bool is_large = request_class_ == RequestClass::kLarge;
+  if (is_large && get_fields().flags.is_bounded) {
+    return refuse(RefusalReason::kInvalid, make_unbounded_request_error());
+  }
   const Endpoint client =
       requesters_.empty() ? environment_.context.self : requesters_.back().endpoint;
   LargeRequestQueue& queue = is_large ? environment_.large_requests : environment_.medium_requests;
@@ -248,6 +257,15 @@ void RunningTransaction::refuse(RefusalReason reason, const Status& status) {
   finish_transaction();
 }
 
+void RunningTransaction::refuse_unbound_request(const Status& status) {
+  // The char migration of a table ends soon, unless a group is offline.
+  refuse(status.get_code() != ErrorCode::kUnavailable ? RefusalReason::kInvalid
+         : std::ranges::any_of(environment_.view.groups, &GroupView::is_offline)
+             ? RefusalReason::kGroupOffline
+             : RefusalReason::kNotServing,
+         status);
+}
+
 void RunningTransaction::refuse_stale_hint(const Failure& failure) {
   environment_.refuse_requests(get_requesters(), RefusalReason::kStaleHint, failure.status,
                                failure.operation_index);
@@ -278,6 +296,9 @@ bool RunningTransaction::run_phase() {
       }
       if (stalled_partitions_.empty()) [[likely]] {
         phase_ = Phase::kRunning;
+        if (get_fields().flags.slice_owner != 0) [[unlikely]] {
+          return send_final_prepares();
+        }
         is_admitted_at_home_ = true;
         const bool continues = run_stage();
         is_admitted_at_home_ = false;
@@ -291,11 +312,19 @@ bool RunningTransaction::run_phase() {
     case Phase::kProbesSent:
       phase_ = Phase::kRunning;
       stalled_partitions_.clear();
-      return true;
+      return get_fields().flags.slice_owner == 0 || send_final_prepares();
     case Phase::kRunning:
       return run_stage();
   }
   return false;
+}
+
+bool RunningTransaction::send_final_prepares() {
+  const std::uint32_t partition_count = environment_.topology.get_partition_count();
+  for (PartitionId partition; partition.value < partition_count; ++partition.value) {
+    get_attempt().send_step(build_step(partition, StepKind::kPrepareSlices, partition_count));
+  }
+  return true;
 }
 
 bool RunningTransaction::admit_at_home() {
@@ -303,8 +332,9 @@ bool RunningTransaction::admit_at_home() {
     return true;
   }
   const ExecuteRequest& request = get_fields();
-  if (request.identity && !finish_unless_admitted(outcomes_.admit_write(
-                              get_requesters(), *request.identity, request.last_seen_epoch))) {
+  if (request.identity &&
+      !finish_unless_admitted(outcomes_.admit_write(get_requesters(), *request.identity,
+                                                    request.last_seen_epoch, &age_))) {
     return false;
   }
   const PrepareTable& prepares = primary_.state.get_prepare_table();
@@ -335,6 +365,8 @@ bool RunningTransaction::has_schema_version(SchemaVersion schema_version) const 
 
 StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
                                            std::size_t parallel_step_count) const {
+  const LeaseClaim& lease = get_fields().flags.lease;
+  const SliceOwner slice_owner = get_fields().flags.slice_owner;
   return {.partition = partition,
           .kind = kind,
           .age = age_,
@@ -342,7 +374,11 @@ StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
               takes_locks(kind) && (get_attempt().has_locking_steps() || parallel_step_count > 1),
           .returns_read_set = (get_fields().flags & kReturnReadSetFlag) != 0,
           .schema_version = get_fields().schema_version,
-          .budget = get_budget()};
+          .budget = get_budget(),
+          .lease = lease.owner != 0 ? std::optional(lease) : std::nullopt,
+          .has_queue_slot = ticket_ != nullptr,
+          .is_migration = is_migration(),
+          .slice_owner = slice_owner != 0 ? std::optional(slice_owner) : std::nullopt};
 }
 
 void RunningTransaction::send_lock_step(PartitionId partition, const LockList& locks, StepKind kind,
@@ -459,6 +495,39 @@ void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_othe
       refuse_for_full_queue();
       break;
   }
+}
+
+LeaseTable::Requester RunningTransaction::get_lease_requester() const {
+  return primary_.make_lease_requester(get_fields().flags.lease, age_,
+                                       get_attempt().has_locking_steps() || ticket_ != nullptr);
+}
+
+bool RunningTransaction::admit_writes(ByteView write_set, ByteView open_writes) {
+  return primary_.leases.empty() || wait_after_conflict(primary_.leases.check_writes(
+                                        get_lease_requester(), write_set, open_writes));
+}
+
+bool RunningTransaction::lease_home_reads(std::span<const RowAccess> accesses) {
+  std::vector<RowRead> reads;
+  for (const RowAccess& access : accesses) {
+    if (access.partition == primary_.id) {
+      reads.push_back(access.read);
+    }
+  }
+  const std::optional<LeaseTable::Conflict> conflict =
+      primary_.leases.acquire_leases(get_lease_requester(), reads, environment_.now);
+  if (conflict && get_fields().flags.lease.mode == LeaseMode::kExclusiveIfFree) {
+    refuse(RefusalReason::kInvalid, {ErrorCode::kConflict, "the row has an exclusive lease"});
+    return false;
+  }
+  return wait_after_conflict(conflict);
+}
+
+bool RunningTransaction::wait_after_conflict(const std::optional<LeaseTable::Conflict>& conflict) {
+  if (conflict) [[unlikely]] {
+    conflict->wait_key ? wait_for_key(*conflict->wait_key) : retry_attempt();
+  }
+  return !conflict;
 }
 
 bool RunningTransaction::refuse_if_offline() {

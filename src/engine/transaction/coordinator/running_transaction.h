@@ -150,6 +150,11 @@ class RunningTransaction {
   // The last three parameters are those of LockWaiter.
   void wait_for_key(std::uint64_t key_hash, bool excludes_others = false, ByteView ranges = {},
                     const LockList& locks = {});
+  // Both return false if a lease at the home has made the attempt wait or end.
+  bool admit_writes(ByteView write_set, ByteView open_writes = {});
+  bool lease_home_reads(std::span<const RowAccess> accesses);
+  // `status` says why the request does not fit the catalog. The client retries a kUnavailable.
+  void refuse_unbound_request(const Status& status);
   void refuse_stale_hint(const Failure& failure);
   void retry_attempt();
   // Ends the attempt without starting another.
@@ -162,6 +167,11 @@ class RunningTransaction {
   }
   [[nodiscard]] const TransactionAge& get_age() const { return age_; }
   [[nodiscard]] const ExecuteRequest& get_fields() const { return request_.get_fields(); }
+  [[nodiscard]] bool is_migration() const {
+    const CompiledProgram* program =
+        request_.changes_catalog() ? nullptr : request_.get_program().compiled.get();
+    return program != nullptr && program->is_migration;
+  }
   [[nodiscard]] bool checks_unique_keys() const {
     return get_fields().mode != ExecuteMode::kDryRun ||
            (get_fields().flags & kSkipUniqueChecksFlag) == 0;
@@ -189,8 +199,13 @@ class RunningTransaction {
   // Runs stages until the attempt waits or ends.
   void advance_attempt();
   bool run_phase();
+  // Returns true, like a stage that has sent steps.
+  bool send_final_prepares();
   // Returns true if the transaction waited for the vote of an offline group, and has now ended.
   bool refuse_if_offline();
+  [[nodiscard]] LeaseTable::Requester get_lease_requester() const;
+  // Returns true if there is no conflict.
+  bool wait_after_conflict(const std::optional<LeaseTable::Conflict>& conflict);
   void refuse_for_full_queue();
   void abandon_stalled_attempt();
   // Enters the epoch of the attempt's result. No write of a row that it has read may get an epoch

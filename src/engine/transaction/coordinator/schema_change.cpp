@@ -99,6 +99,10 @@ bool SchemaChange::validate_change() {
   const Epoch epoch = primary_.state.get_epoch();
   const Result<Catalog> next = catalog.apply_change(*change, epoch.generation);
   validation_status_ = next.get_status();
+  if (next.get_code() == ErrorCode::kUnavailable) {
+    refuse_unbound_request(validation_status_);
+    return false;
+  }
   if (const auto* creation = std::get_if<CreateTable>(&*change);
       next.is_ok() && creation != nullptr) {
     validation_status_ = check_exclusive_names(creation->exclusive_names, catalog);

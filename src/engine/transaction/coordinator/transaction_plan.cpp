@@ -102,7 +102,7 @@ bool can_broadcast(const TransactionRequest& request, const PrimaryPartition& ho
   const ExecuteRequest& fields = request.get_fields();
   TransactionPlan plan(request);
   // A read set would name each written row.
-  return (fields.flags & (kAllowBroadcastFlag | kReturnReadSetFlag)) == kAllowBroadcastFlag &&
+  return (fields.flags & kReturnReadSetFlag) == 0 &&
          fields.schema_version == home.state.get_catalog().get_version() &&
          plan.bind_request(home).is_ok() && plan.is_broadcast();
 }

@@ -15,7 +15,7 @@ constexpr std::size_t kDecisionBytesPerEpoch = 64 * kKiB;
 std::uint64_t count_epochs(Epoch first, Epoch last, const View& view) {
   std::uint64_t count = 0;
   for (; last.generation > first.generation; last = view.restart_epochs[last.generation - 2]) {
-    count += last.number - get_epoch_offset(view.cluster_id, last);
+    count += last.number - get_epoch_offset(view, last);
   }
   return count + last.number - first.number;
 }
@@ -39,11 +39,11 @@ Epoch find_older_epoch(Epoch epoch, Duration age, std::span<const EpochInterval>
 }  // namespace
 
 Epoch subtract_epochs(Epoch epoch, std::uint64_t count, const View& view) {
-  while (epoch.number - get_epoch_offset(view.cluster_id, epoch) <= count) {
+  while (epoch.number - get_epoch_offset(view, epoch) <= count) {
     if (epoch.generation < 2 || epoch.generation > view.get_generation()) {
       return {};
     }
-    count -= epoch.number - get_epoch_offset(view.cluster_id, epoch);
+    count -= epoch.number - get_epoch_offset(view, epoch);
     epoch = view.restart_epochs[epoch.generation - 2];
   }
   return {epoch.generation, epoch.number - count};
@@ -114,7 +114,7 @@ void EpochLogger::append_close_record(Epoch closed_epoch) {
   primary_.append_record(EpochCloseRecord{closed_epoch, {encoded_details.get_view()}});
   if (repeats_decisions) {
     next_repetition_ = {position.first,
-                        position.second + primary_.record_buffer.size() / kDecisionBytesPerEpoch};
+                        position.second + primary_.scratch.record.size() / kDecisionBytesPerEpoch};
   }
 }
 

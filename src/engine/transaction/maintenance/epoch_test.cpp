@@ -109,6 +109,29 @@ TEST(SubtractEpochsTest, ContinuesInAGenerationOfAnEarlierRelease) {
   EXPECT_EQ(subtract_epochs({2, offset + 10}, 30, view), (Epoch{1, 80}));
 }
 
+TEST(SubtractEpochsTest, ContinuesBeforeAFork) {
+  View view{.cluster_id = {UINT64_MAX / 3}};
+  const std::uint64_t offset = get_epoch_offset(view.cluster_id);
+  view.restart_epochs = {{1, offset + 100}};
+  view.forks = {{.generation = 1}};
+  const Epoch first = get_first_epoch(view);
+  EXPECT_NE(first.number, offset + 1);
+  EXPECT_EQ(subtract_epochs({2, first.number + 9}, 30, view), (Epoch{1, offset + 80}));
+  EXPECT_FALSE(is_foreign_epoch(view, first, {1, offset + 5}));
+}
+
+TEST(ForeignEpochTest, EachForkChangesTheOffset) {
+  for (std::uint64_t high_bits = 0; high_bits <= UINT16_MAX; high_bits += 15) {
+    std::set<std::uint64_t> offsets;
+    for (std::size_t fork_count = 0; fork_count < 100; ++fork_count) {
+      const std::uint64_t offset =
+          get_epoch_offset(get_cluster_alias({high_bits << 48}, fork_count));
+      ASSERT_TRUE(offsets.insert(offset).second) << high_bits << " " << fork_count;
+      ASSERT_TRUE(offset > 0 || fork_count == 0);
+    }
+  }
+}
+
 TEST(ForeignEpochTest, NumbersOfEveryClusterFitIn40Bits) {
   constexpr std::uint64_t kEpochsIn90Years = 90ULL * 365 * 24 * 3600 * 25;
   EXPECT_LT(get_first_epoch({.cluster_id = {UINT64_MAX}}).number + kEpochsIn90Years, 1ULL << 40);

@@ -1,11 +1,17 @@
 #include "engine/transaction/maintenance/row_expirer.h"
 
+#include <set>
+
+#include "engine/storage/row_prefetcher.h"
+#include "engine/storage/table_store.h"
+
 namespace tessdb {
 namespace {
 
-// At most 128,000 rows of a partition are examined, and deleted, each second.
+// At most 128,000 rows of a partition are deleted each second.
 constexpr std::size_t kRowsPerStep = 256;
 constexpr Duration kStepInterval = 2ms;
+constexpr std::size_t kMinChargedRowCount = 16;  // A transaction costs about as much.
 constexpr std::uint32_t kTimeoutMilliseconds = 1000;
 
 // The parameters are the time, and then the primary key of each row.
@@ -26,39 +32,103 @@ Program make_erase_program(const Table& table, std::size_t row_count) {
 RowExpirer::RowExpirer(PrimaryPartition& primary, Coordinator& coordinator)
     : primary_(primary),
       coordinator_(coordinator),
-      next_step_time_(primary.environment.now + primary.environment.settings.row_expiry_interval) {}
+      search_interval_(primary.environment.settings.row_expiry_interval),
+      next_search_time_(primary.environment.now + search_interval_),
+      next_step_time_(next_search_time_) {}
 
 TimePoint RowExpirer::poll() {
   WorkerEnvironment& environment = primary_.environment;
   if (environment.now < next_step_time_) {
     return next_step_time_;
   }
-  next_step_time_ = environment.now + kStepInterval;
-  if (coordinator_.is_running(identity_) || primary_.log.is_congested()) {
-    return next_step_time_;
-  }
   const std::optional<Timestamp> cluster_time = environment.get_cluster_time();
-  const Table* expired_table = nullptr;
+  if (!environment.serving_status.is_ok() || !cluster_time) {
+    passes_.clear();
+    lag_ = {};
+    return next_step_time_ = environment.now + environment.settings.row_expiry_interval;
+  }
+  if (environment.now >= next_search_time_) {
+    start_passes(*cluster_time);
+    adapt_search_interval();
+    next_search_time_ = environment.now + search_interval_;
+  }
+  const std::size_t row_count =
+      primary_.log.is_congested() ? kRowsPerStep : continue_pass(*cluster_time);
+  next_step_time_ =
+      environment.now + kStepInterval * std::max(row_count, kMinChargedRowCount) / kRowsPerStep;
+  if (passes_.empty()) {
+    next_step_time_ = std::max(next_step_time_, next_search_time_);
+  }
+  return next_step_time_;
+}
+
+void RowExpirer::start_passes(Timestamp cluster_time) {
+  std::set<TableId> started_tables;
+  for (const TablePass& pass : passes_) {
+    started_tables.insert(pass.table);
+  }
+  lag_ = {};
+  for (const auto& [table, due_time] : primary_.state.get_store().list_due_tables(cluster_time)) {
+    lag_ = std::max(lag_, cluster_time - due_time);
+    if (!started_tables.contains(table)) {
+      passes_.push_back({table});
+    }
+  }
+}
+
+// The rows of a long interval would be a burst that delays requests (journal/row_expiry.md). Rows
+// that stay due, because their deletion fails, are retried at the longest interval.
+void RowExpirer::adapt_search_interval() {
+  constexpr std::int64_t kRowsPerSearch = 64;
+  constexpr Duration kMinInterval = 16ms;  // The resolution of the ExpiryIndex.
+  const Duration max_interval = primary_.environment.settings.row_expiry_interval;
+  // It grows slowly, because one search can fall between two ticks of that index.
+  const std::int64_t row_count =
+      std::max(std::exchange(erased_row_count_, 0), kRowsPerSearch * 7 / 8);
+  const Duration interval = search_interval_ * kRowsPerSearch / row_count;
+  search_interval_ = lag_ > 4 * max_interval
+                         ? max_interval
+                         : std::min(std::max(interval, kMinInterval), max_interval);
+}
+
+std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
+  const auto first = std::ranges::find_if(passes_, [&](const TablePass& pass) {
+    return !coordinator_.is_running(get_identity(pass.table));
+  });
+  if (first == passes_.end()) {
+    return passes_.empty() ? 0 : kRowsPerStep / 4;  // The wait for a running transaction.
+  }
+  const TablePass pass = *first;
+  passes_.erase(first);
+  const TableStore* rows = primary_.state.get_store().find_table(pass.table);
+  const ExpiryIndex* index = rows != nullptr ? rows->find_expiry_index() : nullptr;
+  if (index == nullptr) {
+    return 0;
+  }
+  const Table& table = rows->get_table();
   std::size_t row_count = 0;
   std::size_t last_key_offset = 0;
   parameters_.clear();
-  encode(parameters_, ValueView(cluster_time.value_or(Timestamp())));
-  const auto add_row = [&](const Table& table, std::span<const ValueView> primary_key) {
-    expired_table = &table;
-    ++row_count;
+  encode(parameters_, ValueView(cluster_time));
+  RowPrefetcher prefetcher;
+  const auto add_row = [&](const Row& row) {
+    prefetcher.add_row(*rows, row.get_key(), RowUse::kErase);
     last_key_offset = parameters_.size();
-    encode_parameters(parameters_, primary_key);
+    for (const std::uint16_t column_index : table.key_columns) {
+      const ValueView value = table.layout.read_column(row.get_body().data(), column_index);
+      encode_parameters(parameters_, {&value, 1});
+    }
+    return ++row_count < kRowsPerStep;
   };
-  const bool has_more_rows =
-      environment.serving_status.is_ok() && cluster_time &&
-      cursor_.visit_expired_rows(primary_.state.get_store(), *cluster_time, kRowsPerStep, add_row);
-  if (expired_table != nullptr) {
-    erase_rows(*expired_table, row_count, last_key_offset);
+  if (const auto position = index->visit_due_rows(cluster_time, pass.position, add_row)) {
+    passes_.push_back({pass.table, *position});
   }
-  if (!has_more_rows) {
-    next_step_time_ = environment.now + environment.settings.row_expiry_interval;
+  if (row_count > 0) {
+    prefetcher.prefetch_all();
+    erased_row_count_ += static_cast<std::int64_t>(row_count);
+    erase_rows(table, row_count, last_key_offset);
   }
-  return next_step_time_;
+  return row_count;
 }
 
 void RowExpirer::erase_rows(const Table& table, std::size_t row_count,
@@ -71,15 +141,16 @@ void RowExpirer::erase_rows(const Table& table, std::size_t row_count,
     parameters_.append(last_key);
   }
   WorkerEnvironment& environment = primary_.environment;
-  identity_.acknowledged_below = ++identity_.sequence;
-  if (identity_.session == SessionId() || identity_.sequence > kMaxSequence ||
-      primary_.state.get_outcomes().is_expired(identity_.session)) {
-    identity_ = {{primary_.state.get_epoch(), environment.random()}};
+  WriteIdentity& identity = get_identity(table.id);
+  identity.acknowledged_below = ++identity.sequence;
+  if (identity.session == SessionId() || identity.sequence > kMaxSequence ||
+      primary_.state.get_outcomes().is_expired(identity.session)) {
+    identity = {{primary_.state.get_epoch(), environment.random()}};
   }
   const ExecuteRequest request{.header = {0, primary_.id, kTimeoutMilliseconds},
                                .mode = ExecuteMode::kWrite,
                                .flags = kLowPriorityFlag,
-                               .identity = identity_,
+                               .identity = identity,
                                .schema_version = primary_.state.get_catalog().get_version(),
                                .parameters = {parameters_.get_view()}};
   environment.context.metrics

@@ -1,31 +1,53 @@
 #pragma once
 
+#include <array>
+#include <deque>
 #include <map>
 
-#include "engine/storage/row_cursors.h"
 #include "engine/transaction/coordinator/coordinator.h"
 
 namespace tessdb {
 
-// Deletes a primary's expired rows with ordinary low-priority transactions, one at a time, so that
+// Deletes a primary's expired rows with ordinary low-priority transactions, so that
 // locks and unique keys are respected. Each deletion checks the expiry column again.
 class RowExpirer {
  public:
   RowExpirer(PrimaryPartition& primary, Coordinator& coordinator);
 
-  // Examines a bounded number of rows if a step is due. Returns the time of the next call.
+  // Deletes a bounded number of rows if a step is due. Returns the time of the next call.
   TimePoint poll();
 
+  // Returns how long the oldest row had been due at the last search.
+  [[nodiscard]] std::chrono::microseconds get_lag() const { return lag_; }
+
  private:
+  // One iteration over the due rows of a table. The next one retries those whose deletion failed.
+  struct TablePass {
+    TableId table;
+    std::uint64_t position = 0;  // In the ExpiryIndex.
+  };
+
+  static constexpr std::size_t kSessionCount = 16;
+
+  void start_passes(Timestamp cluster_time);
+  void adapt_search_interval();
+  // Continues the first pass that has no running transaction. Returns the rows that it counts as.
+  std::size_t continue_pass(Timestamp cluster_time);
+  WriteIdentity& get_identity(TableId table) { return identities_[table.value % kSessionCount]; }
   // `parameters_` has the time and `row_count` keys, of which the last starts at `last_key_offset`.
   void erase_rows(const Table& table, std::size_t row_count, std::size_t last_key_offset);
   ByteView get_program(const Table& table, std::size_t row_count);
 
   PrimaryPartition& primary_;
   Coordinator& coordinator_;
-  ExpiryCursor cursor_;
-  WriteIdentity identity_;  // Of the last transaction.
+  std::deque<TablePass> passes_;  // They take turns, so a backlog of one table delays no other.
+  // Of the last transaction of each session. A session runs one at a time.
+  std::array<WriteIdentity, kSessionCount> identities_{};
+  Duration search_interval_;
+  std::int64_t erased_row_count_ = 0;  // Since the last search, failed deletions included.
+  TimePoint next_search_time_;
   TimePoint next_step_time_;
+  std::chrono::microseconds lag_{};
   Buffer parameters_;
   // Encoded programs by table and row count, for `schema_version_`. Reusing a few programs avoids a
   // compilation for each step, and keeps those of the clients in the registry.

@@ -19,6 +19,7 @@ constexpr std::uint64_t kMaxPreservedTableBytes = 4 * kMiB;
 
 void ScanService::open_scan(const Requester& requester, const OpenScanRequest& request) {
   WorkerEnvironment& environment = primary_.environment;
+  next_poll_time_ = TimePoint::min();
   close_scan(request.scan_id);
   if (!outcomes_.admit_schema_version({&requester, 1}, request.schema_version)) {
     return;
@@ -45,11 +46,8 @@ void ScanService::open_scan(const Requester& requester, const OpenScanRequest& r
             .client = requester.endpoint,
             .last_request_time = environment.now,
             .idle_start_time = environment.now};
-  const std::optional<std::uint32_t> milliseconds =
-      decode<std::uint32_t>(request.fence_timeout.bytes);
-  scan.fence_timeout =
-      milliseconds ? std::min(environment.add_pacing_delay(*milliseconds * 1ms), kScanFenceTimeout)
-                   : kScanFenceTimeout;
+  scan.fence_timeout = std::min(
+      environment.add_pacing_delay(request.fence_timeout_milliseconds * 1ms), kScanFenceTimeout);
   if (const Status status = create_table_scans(request, scan); !status.is_ok()) {
     environment.refuse_request(requester, RefusalReason::kInvalid, status);
     return;
@@ -98,6 +96,7 @@ void ScanService::request_page(const Requester& requester, const ScanPageRequest
                        primary_.id, request.scan_id)});
     return;
   }
+  next_poll_time_ = TimePoint::min();
   Scan& scan = entry->second;
   scan.client = requester.endpoint;
   scan.last_request_time = environment.now;
@@ -142,6 +141,7 @@ void ScanService::close_scan(ScanId scan_id) {
 void ScanService::handle_client_failure(Endpoint client) {
   for (auto& [scan_id, scan] : scans_) {
     if (scan.client == client) {
+      next_poll_time_ = TimePoint::min();
       scan.client.reset();
       scan.idle_start_time = std::min(scan.idle_start_time, primary_.environment.now);
     }
@@ -156,15 +156,13 @@ void ScanService::refuse_all(RefusalReason reason, const Status& status) {
   }
 }
 
-TimePoint ScanService::poll() {
-  primary_.log.get_switch_gate().set_oldest_scan_time(find_oldest_open_time());
-  if (scans_.empty()) {
-    primary_.state.set_write_observer(nullptr);
-    primary_.replies.set_epoch_limit(std::nullopt);
-    return kNever;
-  }
+TimePoint ScanService::poll_scans() {
+  const TimePoint oldest_open_time = find_oldest_open_time();
+  primary_.log.get_switch_gate().set_oldest_scan_time(oldest_open_time);
   const TimePoint now = primary_.environment.now;
   const Duration idle_timeout = primary_.environment.settings.scan_idle_timeout;
+  const bool was_finished =
+      std::ranges::all_of(scans_, [](const auto& entry) { return entry.second.is_finished(); });
   TimePoint wake_time = update_fences();
   Scan* next_scan = nullptr;  // The readable scan that has waited longest.
   for (auto entry = scans_.begin(); entry != scans_.end();) {
@@ -180,6 +178,11 @@ TimePoint ScanService::poll() {
         (next_scan == nullptr || scan.last_request_time < next_scan->last_request_time)) {
       next_scan = &scan;
     }
+  }
+  // Until they expire, finished scans must cost neither writes nor polls anything.
+  if (oldest_open_time == kNever && was_finished) {
+    primary_.state.set_write_observer(nullptr);
+    next_poll_time_ = wake_time;
   }
   if (next_scan == nullptr) {
     return wake_time;

@@ -35,7 +35,9 @@ class ScanService final : public WriteObserver {
   }
 
   // Reads at most one page, and ends idle scans. Returns the time of the next call.
-  TimePoint poll();
+  TimePoint poll() {
+    return primary_.environment.now < next_poll_time_ ? next_poll_time_ : poll_scans();
+  }
 
   void observe_write(ByteView write_set, Epoch commit_epoch) override;
   void observe_catalog_change(const Catalog& next, Epoch commit_epoch) override;
@@ -64,6 +66,7 @@ class ScanService final : public WriteObserver {
     TimePoint extension_time;
   };
 
+  TimePoint poll_scans();
   // A scan is open until its last page or its client has left. Returns kNever if none is.
   [[nodiscard]] TimePoint find_oldest_open_time() const;
   Status create_table_scans(const OpenScanRequest& request, Scan& scan);
@@ -82,6 +85,7 @@ class ScanService final : public WriteObserver {
   // A finished scan stays until its slot is needed, so that its last page can be requested again.
   std::map<ScanId, Scan> scans_;
   TimePoint next_page_time_ = TimePoint::min();
+  TimePoint next_poll_time_ = TimePoint::min();  // In the future only if all scans are finished.
 };
 
 }  // namespace tessdb

@@ -210,9 +210,7 @@ TEST_F(ScanTest, DelaysResultsOnlyForTheTimeoutOfItsRequest) {
   Program scan;
   scan.scan("account");
   const std::string program = encode_to_string(scan);
-  const std::string milliseconds = encode_to_string(std::uint32_t{15});
-  send_request(
-      OpenScanRequest{make_header({0}), kScanId, {1, 1}, {1}, {{program}}, {milliseconds}});
+  send_request(OpenScanRequest{make_header({0}), kScanId, {1, 1}, {1}, {{program}}, 15});
   stalled_partitions.insert(PartitionId{3});
   enter_second_epoch({0});
   const RequestId debit = send_program(make_debit(ids[0], 1));

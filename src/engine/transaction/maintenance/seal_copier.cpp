@@ -1,5 +1,7 @@
 #include "engine/transaction/maintenance/seal_copier.h"
 
+#include "protocol/commit_proof.h"
+
 namespace tessdb {
 
 SealCopier::SealCopier(PrimaryPartition& primary, const SealedLogId& log)
@@ -16,33 +18,14 @@ void SealCopier::send_request(Member witness, const auto& request) const {
       Urgency::kImmediate);
 }
 
-// Each member of a set holds every record that was committed from its term until the next set's
-// term. A primary had all earlier commits when it wrote a record, so the term of `end` ends the
-// search.
-bool SealCopier::includes_all_commits(LogPosition end) const {
-  // An earlier seal has fixed the log before the group's return, whatever the witnesses hold.
-  const Seal* earlier = get_group().find_complete_seal();
-  const Term return_term = earlier != nullptr ? earlier->return_term : Term{};
-  if (end.term < return_term &&
-      end != find_complete_seal(primary_.environment.view, seal_.log.partition)->end) {
-    return false;
-  }
-  const auto is_included = [&](Member witness) {
-    const auto source = sources_.find(witness);
-    return source != sources_.end() &&
-           (source->second.end <= end || source->second.end.term < return_term);
+bool SealCopier::has_all_commits(LogPosition end) const {
+  const auto find_log_end = [this](Member member) {
+    const auto source = sources_.find(member);
+    return source != sources_.end() ? std::optional(source->second.end) : std::nullopt;
   };
-  if (std::ranges::any_of(get_group().live, is_included)) {
-    return true;
-  }
-  const std::vector<WitnessSet> sets = get_group().list_witness_sets();
-  for (auto set = sets.rbegin();
-       set != sets.rend() && std::ranges::any_of(set->members, is_included); ++set) {
-    if (set->term <= std::max(end.term, return_term)) {
-      return true;
-    }
-  }
-  return false;
+  return tessdb::has_all_commits(
+      primary_.environment.view, seal_.log.partition,
+      {.end = end, .replica_sets = {get_group().live}, .find_log_end = find_log_end});
 }
 
 bool SealCopier::includes_earlier_seal() const {
@@ -118,7 +101,7 @@ bool SealCopier::copy_from_earlier_seal() {
   if (earlier == nullptr || earlier->holder != primary_.id) {
     return false;
   }
-  if (!last_source_ && includes_all_commits(earlier->end)) {
+  if (!last_source_ && has_all_commits(earlier->end)) {
     start_copy(earlier->end, {});
   }
   if (!last_source_ || seal_.base > earlier->end) {
@@ -162,7 +145,7 @@ void SealCopier::request_piece() {
     // Records that only a silent witness has are not committed if another log proves that.
     const auto other = std::ranges::find_if(idle_witnesses, [&](Member candidate) {
       const LogPosition end = sources_.at(candidate).end;
-      return end != seal_.end && includes_all_commits(end);
+      return end != seal_.end && has_all_commits(end);
     });
     if (other == idle_witnesses.end() ||
         (last_source_ && contains_member(idle_witnesses, *last_source_))) {

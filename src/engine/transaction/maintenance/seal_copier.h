@@ -37,7 +37,7 @@ class SealCopier {
   };
 
   [[nodiscard]] const GroupView& get_group() const;
-  [[nodiscard]] bool includes_all_commits(LogPosition end) const;
+  [[nodiscard]] bool has_all_commits(LogPosition end) const;
   [[nodiscard]] bool can_supply_piece(const Source& source) const;
   void start_copy(LogPosition end, Member source);
   // Returns true if the next records belong to an earlier seal that this partition holds.

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/errors.h"
-#include "engine/partition/record_dispatch.h"
+#include "engine/records/record_dispatch.h"
 
 namespace tessdb {
 namespace {
@@ -232,7 +232,7 @@ void SealHolder::answer_participant(Endpoint participant,
   const DecisionMap decisions = read_log_end(pieces).decisions;
   if (const auto decision = decisions.find(request.attempt); decision != decisions.end()) {
     Buffer effects;
-    primary_.environment.context.transport.send(
+    primary_.environment.send_message(
         participant,
         Resolution{request.participant, request.attempt,
                    select_effects(decision->second, request.attempt, request.participant, effects)},

@@ -11,6 +11,13 @@ constexpr std::array<Lock, 1> kCatalogLocks = {{{kCatalogKey, true}}};
 }  // namespace
 
 WaitResult LockWaiters::add_waiter(std::uint64_t key_hash, LockWaiter waiter) {
+  if (key_hash >= kFirstSliceKey && key_hash < kFirstRetrySlotKey &&
+      prepares_.get_holders(key_hash).empty()) [[unlikely]] {
+    if (waiter.holds_locks) {
+      return WaitResult::kMustDie;
+    }
+    waiter = {.attempt = waiter.attempt, .age = waiter.age, .step = std::move(waiter.step)};
+  }
   if (!mark_blocking_attempts(key_hash, waiter) && waiter.holds_locks) {
     return WaitResult::kMustDie;
   }

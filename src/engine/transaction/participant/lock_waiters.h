@@ -18,6 +18,10 @@ inline constexpr std::uint64_t kCatalogKey = ~std::uint64_t{0};
 // them abort each other at a time, and the others wait in age order, without other locks.
 inline constexpr std::uint64_t kRetrySlotCount = 4;
 inline constexpr std::uint64_t kFirstRetrySlotKey = kCatalogKey - kRetrySlotCount;
+// The keys on which transactions wait for sliced ones. That can take seconds, so an attempt with
+// locks dies instead, and a waiter reserves nothing.
+inline constexpr std::uint64_t kSliceKeyCount = 1 << 20;
+inline constexpr std::uint64_t kFirstSliceKey = kFirstRetrySlotKey - kSliceKeyCount;
 
 struct LockWaiter {
   AttemptId attempt;
@@ -54,6 +58,7 @@ class LockWaiters {
   void remove_waiter(const AttemptId& attempt);
   // Wakes the waiters of a prepare that was just resolved.
   void release_locks(const Prepare& prepare);
+  void wake_queue(std::uint64_t key_hash);
   // Removes and returns the next woken waiter.
   std::optional<LockWaiter> pop_woken_waiter();
 
@@ -113,7 +118,6 @@ class LockWaiters {
   bool can_keep_waiting(const QueuedWaiter& queued);
   // Marks the attempts for which `waiter` would wait. Returns true if it is older than all of them.
   bool mark_blocking_attempts(std::uint64_t key_hash, const LockWaiter& waiter);
-  void wake_queue(std::uint64_t key_hash);
 
   const PrepareTable& prepares_;
   std::size_t max_queue_length_;

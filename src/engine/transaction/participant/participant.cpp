@@ -12,6 +12,18 @@
 namespace tessdb {
 namespace {
 
+// Returns false if `encoded` is malformed. `elements` points into `storage`.
+template <typename T>
+bool decode_sequence(ByteView encoded, std::vector<T>& storage, std::span<const T>& elements) {
+  storage.clear();
+  Decoder decoder(encoded);
+  while (!decoder.get_remainder().empty()) {
+    decoder.read_into(storage.emplace_back());
+  }
+  elements = storage;
+  return decoder.is_ok();
+}
+
 // Keeps the strongest lock of each key.
 void merge_locks(LockList& locks) {
   std::sort(locks.begin(), locks.end(), std::greater<>());
@@ -76,11 +88,14 @@ std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary,
 }
 
 void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteKind kind) {
-  environment.context.transport.send(step.coordinator, Vote{step.id, step.kind, kind});
+  environment.send_message(step.coordinator, Vote{step.id, step.kind, kind});
 }
 
 void Participant::handle_step(const StepRequest& step) {
-  LocalWork work{primary_.id, nullptr, step.read_set, {}, {}, step.accesses, step.budget};
+  LocalWork work{.partition = primary_.id, .read_set = step.read_set, .budget = step.budget};
+  work.is_migration = step.is_migration;
+  work.slice_owner = step.slice_owner.value_or(0);
+  work.takes_leases = step.lease && step.lease->mode != LeaseMode::kNone;
   primary_.environment.evaluator.clear_output();
   if (primary_.state.get_prepare_table().find_prepare(step.id) != nullptr) {
     primary_.environment.count_event("duplicate_prepares_total",
@@ -94,17 +109,19 @@ void Participant::handle_step(const StepRequest& step) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
   } else if (step.kind == StepKind::kPrepare &&
              !primary_.environment.admit_remote_write(step.age)) {
-    const Status& refusal = primary_.environment.epochs.write_refusal;
-    primary_.environment.context.transport.send(step.coordinator,
-                                                Vote{.id = step.id,
-                                                     .step_kind = step.kind,
-                                                     .kind = VoteKind::kNotServing,
-                                                     .failure = {refusal}});
+    const Status& refusal = primary_.environment.write_admission.get_refusal();
+    primary_.environment.send_message(step.coordinator, Vote{.id = step.id,
+                                                             .step_kind = step.kind,
+                                                             .kind = VoteKind::kNotServing,
+                                                             .failure = {refusal}});
   } else if (const bool is_too_early =
                  !step.catalog_change.empty() &&
-                 primary_.environment.now < primary_.environment.next_catalog_change_time;
+                 (primary_.environment.now < primary_.environment.next_catalog_change_time ||
+                  slices_.has_final_prepare(step.slice_owner.value_or(0)));
              !is_too_early && must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));
+  } else if (step.kind == StepKind::kPrepareSlices) [[unlikely]] {
+    slices_.handle_final_prepare(step);
   } else if (is_too_early || could_fill_queues(step) || !bind_step(step, work)) {
     decline_step(primary_.environment, step);
   } else if (takes_locks(step.kind)) {
@@ -119,10 +136,14 @@ void Participant::handle_resolution(const Resolution& resolution) {
   primary_.waiters.remove_waiter(resolution.attempt);
   primary_.environment.prepare_budget.remove_attempt(primary_.id, resolution.attempt);
   const PrepareTable& table = primary_.state.get_prepare_table();
-  for (const Prepare* next = table.find_first_prepare(resolution.attempt); next != nullptr;) {
-    resolve_prepare(*std::exchange(next, next->next.get()), resolution.decision);
+  const Prepare* next = table.find_first_prepare(resolution.attempt);
+  const bool applies_slices = !slices_.empty() && next != nullptr && resolution.decision &&
+                              slices_.start_applying(*next, *resolution.decision);
+  for (next = applies_slices ? next->next.get() : next; next != nullptr;) {
+    resolve_prepare(*std::exchange(next, next->next.get()), resolution.decision,
+                    applies_slices ? 1 : 0);
   }
-  if (resolution.decision) {
+  if (resolution.decision && !applies_slices) {
     acknowledge_decision(resolution.attempt);
   }
 }
@@ -186,19 +207,17 @@ bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
   }
   if (!step.program.empty()) {
     const CompiledProgram* compiled = compile_step(step, work);
+    BoundProgram& program = primary_.scratch.step_program;
     if (compiled == nullptr ||
-        !program_.bind(*compiled, step.parameters, step.hints, environment.topology).is_ok() ||
-        (program_.is_dependent() &&
-         !program_.route_broadcast_operations(primary_.id, environment.topology))) {
+        !program.bind(*compiled, step.parameters, step.hints, environment.topology).is_ok() ||
+        (program.is_dependent() &&
+         !program.route_broadcast_operations(primary_.id, environment.topology))) {
       return false;
     }
-    work.program = &program_;
+    work.program = &program;
   }
-  index_changes_.clear();
-  const bool is_well_formed = visit_encoded<IndexChange>(
-      step.index_changes, [&](const IndexChange& change) { index_changes_.push_back(change); });
-  work.index_changes = index_changes_;
-  return is_well_formed;
+  return decode_sequence(step.index_changes, primary_.scratch.index_changes, work.index_changes) &&
+         decode_sequence(step.accesses, primary_.scratch.accesses, work.accesses);
 }
 
 inline const CompiledProgram* Participant::compile_step(const StepRequest& step, LocalWork& work) {
@@ -243,12 +262,19 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
     wait_for_key(step, *key, false, evaluator.list_ranges(work), collect_locks(work, false));
     return;
   }
+  if (step.lease && step.lease->mode != LeaseMode::kNone) [[unlikely]] {
+    if (const auto conflict = primary_.leases.acquire_leases(
+            primary_.make_lease_requester(*step.lease, step.age, step.has_queue_slot),
+            evaluator.get_output().reads, primary_.environment.now)) {
+      return wait_for_lease(step, *conflict);
+    }
+  }
   Vote vote = build_vote(step);
   vote.fingerprint = evaluator.compute_fingerprint(primary_.log.get_term());
   if (step.kind == StepKind::kRead) {
     if (vote.kind != VoteKind::kEvaluated || !step.committed_version ||
         evaluator.get_output().read_version > *step.committed_version) {
-      primary_.environment.context.transport.send(step.coordinator, vote);
+      primary_.environment.send_message(step.coordinator, vote);
       if (step.confirms_read) {
         primary_.replies.queue_message(step.coordinator,
                                        Vote{.id = step.id,
@@ -280,6 +306,10 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   }
   if (!is_broadcast) [[likely]] {
     primary_.environment.evaluator.evaluate(primary_.state, work);
+  }
+  if (const std::optional<std::uint64_t> key = primary_.environment.evaluator.find_slice_conflict(
+          primary_.state, work, step.kind == StepKind::kPrepare, record.open_writes)) {
+    return wait_for_key(step, *key, false);
   }
   Vote vote = build_vote(step);
   if (!step.catalog_change.empty() && !vote.failure.is_set()) {
@@ -320,6 +350,15 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
     if (const std::optional<std::uint64_t> blocked_key = finder.find_blocked_key()) {
       return wait_for_key(step, *blocked_key, false, {}, record.locks);
     }
+    if (const auto conflict =
+            primary_.leases.empty()
+                ? std::nullopt
+                : primary_.leases.check_writes(
+                      primary_.make_lease_requester(step.lease.value_or(LeaseClaim()), step.age,
+                                                    step.holds_locks || step.has_queue_slot),
+                      record.effects.write_set, record.open_writes)) {
+      return wait_for_lease(step, *conflict);
+    }
     if (finder.overtakes_waiter(record, primary_.waiters)) {
       return decline_step(primary_.environment, step);
     }
@@ -339,20 +378,22 @@ Vote Participant::build_vote(const StepRequest& step) {
   vote.failure = evaluator.get_failure();
   vote.exceeds_budget = evaluator.exceeds_budget();
   vote.used_work = evaluator.get_output().used_work;
+  vote.has_idle_time = primary_.environment.admission.has_idle_time();
   if (step.kind == StepKind::kValidate) {
     return vote;
   }
+  ScratchSpace& scratch = primary_.scratch;
   if (step.returns_read_set) {
-    read_set_.clear();
-    evaluator.write_read_set(primary_.id, read_set_);
-    vote.read_set = read_set_.get_view();
+    scratch.read_set.clear();
+    evaluator.write_read_set(primary_.id, scratch.read_set);
+    vote.read_set = scratch.read_set.get_view();
   }
   if (!vote.failure.is_set()) {
-    encoded_index_changes_.clear();
+    scratch.encoded_index_changes.clear();
     for (const IndexChange& change : evaluator.get_output().index_changes) {
-      encode(encoded_index_changes_, change);
+      encode(scratch.encoded_index_changes, change);
     }
-    vote.index_changes = encoded_index_changes_.get_view();
+    vote.index_changes = scratch.encoded_index_changes.get_view();
   }
   // The home needs the results before a failed operation to find an earlier failure of its own.
   if (!vote.failure.is_set() || vote.failure.operation_index != kNoOperationIndex) {
@@ -374,7 +415,13 @@ void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
   }
 }
 
-void Participant::resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision) {
+void Participant::wait_for_lease(const StepRequest& step, const LeaseTable::Conflict& conflict) {
+  conflict.wait_key ? wait_for_key(step, *conflict.wait_key, false)
+                    : decline_step(primary_.environment, step);
+}
+
+void Participant::resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision,
+                                  std::size_t first_index) {
   ResolveRecord record{prepare.position.lsn};
   const std::optional<std::size_t> index =
       decision ? find_prepare_index(*decision, {primary_.id, prepare.position}) : std::nullopt;
@@ -382,8 +429,9 @@ void Participant::resolve_prepare(const Prepare& prepare, const std::optional<De
     primary_.advance_epoch(decision->commit_epoch);
     record.commit_epoch = decision->commit_epoch;
     // This prepare is resolved first, so all of the attempt's locks are still held.
-    if (index == 0) {
-      record.write_set = select_remote_writes(*decision, primary_.id, remote_writes_);
+    if (index == first_index) {
+      record.write_set =
+          select_remote_writes(*decision, primary_.id, primary_.scratch.remote_writes);
       if (prepare.id.attempt.initiator == primary_.id) {
         record.outcome = find_initiator_outcome(*decision);
         TESSDB_CHECK(record.outcome.has_value(), "the decision of a handoff has no outcome");

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "engine/transaction/primary_partition.h"
+#include "engine/transaction/slices/slice_service.h"
 
 namespace tessdb {
 
@@ -12,7 +12,8 @@ namespace tessdb {
 // waits for a Resolution, which StatusPoller asks for, or reads the seal of an offline home.
 class Participant {
  public:
-  explicit Participant(PrimaryPartition& primary) : primary_(primary) {}
+  Participant(PrimaryPartition& primary, SliceService& slices)
+      : primary_(primary), slices_(slices) {}
 
   // Votes, or queues the step as a lock waiter.
   void handle_step(const StepRequest& step);
@@ -24,14 +25,6 @@ class Participant {
   // `resolve` must pass each resolution on to handle_resolution. Returns false if it had to ask a
   // holder for a decision; the request or its answer may be lost.
   bool resolve_from_seals(absl::FunctionRef<void(const Resolution&)> resolve);
-  void release_scratch_memory() {
-    encoded_index_changes_.clear_and_shrink(kMaxIdleScratchBytes);
-    read_set_.clear_and_shrink(kMaxIdleScratchBytes);
-    remote_writes_.clear_and_shrink(kMaxIdleScratchBytes);
-    if (index_changes_.capacity() * sizeof(IndexChange) > kMaxIdleScratchBytes) {
-      index_changes_ = std::vector<IndexChange>();
-    }
-  }
 
  private:
   // Returns false if this partition cannot run `step` now, or cannot decode it.
@@ -47,17 +40,16 @@ class Participant {
   void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others,
                     ByteView ranges = {}, const LockList& locks = {});
 
-  void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision);
+  void wait_for_lease(const StepRequest& step, const LeaseTable::Conflict& conflict);
+  // The decision's writes go with this partition's prepare at `first_index`.
+  void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision,
+                       std::size_t first_index);
 
   PrimaryPartition& primary_;
-  BoundProgram program_;
+  SliceService& slices_;
   // Set during a step that has only some operations of its request.
   std::shared_ptr<const CompiledProgram> partial_program_;
   std::optional<ProgramPart> part_;
-  std::vector<IndexChange> index_changes_;
-  Buffer encoded_index_changes_;
-  Buffer read_set_;
-  Buffer remote_writes_;
 };
 
 // Returns the strongest lock of each key.

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "engine/partition/state_records.h"
+#include "engine/records/state_records.h"
 
 namespace tessdb {
 

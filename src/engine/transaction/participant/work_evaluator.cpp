@@ -66,17 +66,13 @@ void WorkEvaluator::evaluate(const PartitionState& state, const LocalWork& work)
   partition_version_ = make_row_version(state.get_last_position());
   if (!work.index_changes.empty()) {
     record_status(executor_.execute_index_changes(state.get_store(), work.index_changes,
-                                                  get_memory_limit(state)));
+                                                  get_memory_limit(state, work)));
     return;
-  }
-  if (failure_.is_set()) {
-    clear_output();
   }
   if (!work.accesses.empty()) {
-    record_status(executor_.fetch_rows(state.get_store(), work.accesses, partition_version_,
-                                       get_memory_limit(state), work.budget));
-    return;
+    return fetch_rows(state, work);
   }
+  clear_failure();
   if (!work.read_set.empty()) {
     validate_read_set(state.get_store(), work);
   }
@@ -84,9 +80,16 @@ void WorkEvaluator::evaluate(const PartitionState& state, const LocalWork& work)
     executor_.reset();
     return;
   }
-  record_status(executor_.execute(
-      state.get_store(), *work.program,
-      {work.partition, work.imported_results, get_memory_limit(state), work.budget, work.part}));
+  record_status(executor_.execute(state.get_store(), *work.program,
+                                  {work.partition, work.imported_results,
+                                   get_memory_limit(state, work), work.budget, work.part}));
+}
+
+void WorkEvaluator::fetch_rows(const PartitionState& state, const LocalWork& work) {
+  partition_version_ = make_row_version(state.get_last_position());
+  clear_failure();
+  record_status(executor_.fetch_rows(state.get_store(), work.accesses, partition_version_,
+                                     get_memory_limit(state, work), work.budget));
 }
 
 void WorkEvaluator::validate_read_set(const RowStore& store, const LocalWork& work) {
@@ -117,6 +120,9 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
     }
   }
   evaluate(state, work);
+  if (const std::optional<std::uint64_t> key = find_slice_conflict(state, work, is_write)) {
+    return key;
+  }
   if (prepares.empty() || (failure_.is_set() && exceeds_budget())) {
     return std::nullopt;
   }
@@ -139,16 +145,17 @@ std::optional<std::uint64_t> WorkEvaluator::evaluate_unless_blocked(const Partit
 std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& state,
                                                       const Topology& topology,
                                                       const LocalWork& work, bool is_write) {
-  if (failure_.is_set()) {
-    clear_output();
-  }
+  clear_failure();
   const RowLocator::Inputs rows{&state.get_store(), &topology, work.partition,
                                 make_row_version(state.get_last_position()), work.imported_results};
   record_status(executor_.execute_dependent(
-      work.program, {rows, work.read_set, get_memory_limit(state), work.budget,
+      work.program, {rows, work.read_set, get_memory_limit(state, work), work.budget,
                      work.predicts_branches, work.checks_unique_keys}));
   if (exceeds_budget()) [[unlikely]] {
     return std::nullopt;
+  }
+  if (const std::optional<std::uint64_t> key = find_slice_conflict(state, work, is_write)) {
+    return Lock{*key};
   }
   const PrepareTable& prepares = state.get_prepare_table();
   PendingWriteFinder finder(state);
@@ -170,6 +177,27 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
   range_finder.check_writes(is_write ? get_output().write_set.get_view() : ByteView());
   const std::optional<std::uint64_t> blocked_key = range_finder.find_blocked_key();
   return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
+}
+
+std::optional<std::uint64_t> WorkEvaluator::check_slice_locks(const SliceLockIndex& locks,
+                                                              const LocalWork& work, bool is_write,
+                                                              ByteView open_writes) const {
+  const ExecutionOutput& output = get_output();
+  std::optional<std::uint64_t> key =
+      is_write
+          ? locks.find_write_conflict(output.write_set.get_view(), open_writes, work.slice_owner)
+          : std::nullopt;
+  const auto check_read = [&](const RowRead& read) {
+    key = key ? key : locks.find_read_conflict(read, work.slice_owner, work.takes_leases);
+  };
+  work.visit_validated_reads(check_read);
+  std::ranges::for_each(output.reads, check_read);
+  for (const RowAccess& access : output.accesses) {
+    if (access.partition == work.partition) {
+      check_read(access.read);
+    }
+  }
+  return key;
 }
 
 void WorkEvaluator::add_range(const RowRead& read) {
@@ -209,20 +237,19 @@ void WorkEvaluator::describe_footprint(const LocalWork& work, bool allows_exclus
   ranges_.clear();
   open_writes_.clear();
   work.visit_validated_reads([&](const RowRead& read) { add_range(read); });
-  visit_encoded<RowAccess>(work.accesses, [&](const RowAccess& access) {
+  for (const RowAccess& access : work.accesses) {
     const RowRead& read = access.read;
     add_range(read);
     if (access.is_exclusive && allows_exclusive && read.table != kLockOnlyTableId) {
       encode(open_writes_, OpenWrite{read.table, read.is_prefix, access.moved_indexes, read.key});
     }
-  });
+  }
   record.ranges = ranges_.get_view();
   record.open_writes = open_writes_.get_view();
 }
 
 void WorkEvaluator::clear_output() {
-  failure_ = Failure();
-  read_set_exceeds_budget_ = false;
+  clear_failure();
   executor_.reset();
 }
 
@@ -262,7 +289,10 @@ void WorkEvaluator::write_dependent_read_set(Buffer& output) const {
   }
 }
 
-std::uint64_t WorkEvaluator::get_memory_limit(const PartitionState& state) {
+std::uint64_t WorkEvaluator::get_memory_limit(const PartitionState& state, const LocalWork& work) {
+  if (work.is_migration) [[unlikely]] {
+    return INT64_MAX;
+  }
   const RowStore& store = state.get_store();
   return store.get_used_bytes() +
          std::max<std::int64_t>(store.get_memory().get_remaining_growth(), 0);

@@ -22,9 +22,9 @@ struct LocalWork {
       }
     }
     visit_validated_reads([&](const RowRead& read) { visit(Lock{read.key_hash, false}); });
-    visit_encoded<RowAccess>(accesses, [&](const RowAccess& access) {
+    for (const RowAccess& access : accesses) {
       visit(Lock{access.read.key_hash, access.is_exclusive});
-    });
+    }
     for (const IndexChange& change : index_changes) {
       visit(Lock{change.entry.get_hash(), true});
     }
@@ -44,12 +44,15 @@ struct LocalWork {
   ByteView read_set;                           // Of all partitions.
   ByteView imported_results;                   // For a dependent transaction: encoded FetchedRows.
   std::span<const IndexChange> index_changes;  // Of this partition; excludes the other work.
-  ByteView accesses;                           // Likewise: encoded RowAccesses to fetch.
+  std::span<const RowAccess> accesses;         // Likewise: those to fetch.
   WorkAmount budget = kMaxBudget;
   const ProgramPart* part = nullptr;  // As in ExecutionOptions.
   bool predicts_branches = true;      // These two are as in DependentOptions.
   bool checks_unique_keys = true;
+  bool is_migration = false;  // As in CompiledProgram, also for work without a program.
   const AttemptId* lock_holder = nullptr;  // The attempt of this work, if it has locked its keys.
+  SliceOwner slice_owner = 0;              // The work passes the locks of its slices.
+  bool takes_leases = false;
 };
 
 // Returns true if a prepare of an attempt other than `attempt` holds a lock that excludes `lock`.
@@ -65,6 +68,9 @@ class WorkEvaluator {
   // If `work` has index changes, adds them to the output, which must have no failure. Otherwise
   // replaces the output: validates the read set, then executes the program.
   void evaluate(const PartitionState& state, const LocalWork& work);
+  // Like evaluate, for work that has only accesses, or nothing. The keys of the accesses of the
+  // last evaluate_dependent stay valid.
+  void fetch_rows(const PartitionState& state, const LocalWork& work);
   // Like evaluate, for work that takes no locks. Returns the key for which it must wait instead: a
   // write waits for any conflicting lock, and a read only for a pending write of what it reads.
   std::optional<std::uint64_t> evaluate_unless_blocked(const PartitionState& state,
@@ -73,6 +79,17 @@ class WorkEvaluator {
   // must wait, by the same rules.
   std::optional<Lock> evaluate_dependent(const PartitionState& state, const Topology& topology,
                                          const LocalWork& work, bool is_write);
+  // Returns the key to wait for if a sliced transaction excludes the last evaluation. The two
+  // functions above include it.
+  [[nodiscard]] std::optional<std::uint64_t> find_slice_conflict(const PartitionState& state,
+                                                                 const LocalWork& work,
+                                                                 bool is_write,
+                                                                 ByteView open_writes = {}) const {
+    if (state.get_slice_locks() == nullptr) [[likely]] {
+      return std::nullopt;
+    }
+    return check_slice_locks(*state.get_slice_locks(), work, is_write, open_writes);
+  }
   void clear_output();
   // Also frees the buffers, which a large request has grown.
   void release_memory();
@@ -113,7 +130,16 @@ class WorkEvaluator {
   void write_dependent_read_set(Buffer& output) const;
 
  private:
-  static std::uint64_t get_memory_limit(const PartitionState& state);
+  static std::uint64_t get_memory_limit(const PartitionState& state, const LocalWork& work);
+  void clear_failure() {
+    if (failure_.is_set()) [[unlikely]] {
+      failure_ = Failure();
+      read_set_exceeds_budget_ = false;
+    }
+  }
+  [[nodiscard, gnu::cold]] std::optional<std::uint64_t> check_slice_locks(
+      const SliceLockIndex& locks, const LocalWork& work, bool is_write,
+      ByteView open_writes) const;
   void add_range(const RowRead& read);
   void validate_read_set(const RowStore& store, const LocalWork& work);
   void record_status(Status status);

@@ -60,6 +60,10 @@ TEST_P(DiskScenarioTest, Case19LastReplicaStanding) {
     ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
     run_for(100ms);
     cut_power(witnesses_ + Nodes{kB});
+    // With the witnesses' files, the disk of A would not be outdated.
+    for (const NodeId witness : witnesses_) {
+      get_disk(witness).remove_files_with_prefix("witness.");
+    }
     start_nodes(witnesses_);
     start_nodes(restarts_b_first ? Nodes{kB} : cluster_->list_peers(kB));
     run_for(5s);

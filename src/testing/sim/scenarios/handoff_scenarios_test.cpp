@@ -1,3 +1,4 @@
+#include "engine/transaction/transaction_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {

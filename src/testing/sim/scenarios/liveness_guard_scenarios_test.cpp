@@ -1,6 +1,6 @@
 // Writes to a healthy group while the first group stops, or while single nodes are late.
 
-#include "cluster/replication/liveness_guard.h"
+#include "cluster/guard/guard_messages.h"
 #include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
@@ -9,7 +9,7 @@ namespace {
 
 class LivenessGuardScenarioTest : public ScenarioTest {
  protected:
-  // With 5 groups, the last node is the collector. With 3, there is none.
+  // With 5 groups, there are two collectors. With 3, there is none.
   LivenessGuardScenarioTest() { options_.shape.group_count = 5; }
 
   Call start_remote_write() { return start_call({{history::StepKind::kSetStamp, remote_key_}}); }
@@ -61,6 +61,16 @@ TEST_P(LivenessGuardScenarioTest, RecoveryDiscardsNoSuchWriteWithoutACollector) 
   expect_no_discarded_writes();
 }
 
+TEST_P(LivenessGuardScenarioTest, RecoveryDiscardsNoSuchWriteInAnotherSection) {
+  options_.config.replication.max_guard_section_nodes = 6;
+  expect_no_discarded_writes();
+}
+
+TEST_P(LivenessGuardScenarioTest, RecoveryDiscardsNoSuchWriteThatIsRare) {
+  options_.config.replication.rare_write_gap_per_node = 10us;
+  expect_no_discarded_writes();
+}
+
 TEST_P(LivenessGuardScenarioTest, WitnessesWithoutTheLogDoNotAnswer) {
   start_cluster();
   intercept_frames<StreamStart>(FrameAction::kBreak, [](const FrameEvent& event, const auto&) {
@@ -71,15 +81,15 @@ TEST_P(LivenessGuardScenarioTest, WitnessesWithoutTheLogDoNotAnswer) {
 
 TEST_P(LivenessGuardScenarioTest, PeerAnswersForAReplicaThatDoesNot) {
   start_cluster();
-  const int& lost_count = intercept_frames<LivenessProbe>(FrameAction::kBreak, match_receiver(kA));
-  expect_commit_within(8ms);
+  const int& lost_count = intercept_frames<GuardProbe>(FrameAction::kBreak, match_receiver(kA));
+  expect_commit_within(5ms);
   EXPECT_GT(lost_count, 0);
 }
 
 TEST_P(LivenessGuardScenarioTest, WorkersReplaceACollectorThatDoesNotAnswer) {
   start_cluster();
   const int& lost_count =
-      intercept_frames<LivenessRequest>(FrameAction::kBreak, [](const auto&...) { return true; });
+      intercept_frames<GuardRequest>(FrameAction::kBreak, [](const auto&...) { return true; });
   expect_commit_within(25ms);
   expect_commit_within(5ms);
   EXPECT_GT(lost_count, 0);

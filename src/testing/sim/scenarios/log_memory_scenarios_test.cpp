@@ -1,5 +1,6 @@
 // Commits arrive faster than the disks take them, and the memory for logs is small.
 
+#include "cluster/durability/disk_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {

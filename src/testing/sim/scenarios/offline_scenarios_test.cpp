@@ -152,6 +152,19 @@ TEST_P(OfflineScenarioTest, RequestsWaitWhileAReplicaRestoresItsDisk) {
   EXPECT_EQ(wait_for_completion(write), Completion::kSucceeded);
 }
 
+TEST_P(OfflineScenarioTest, RequestsWaitWhileASuccessorRestoresItsDisk) {
+  start_outage();
+  get_simulation().set_keeps_shared_memory(true);
+  expect_service_without_group();
+  intercept_frames<RestoreEnded>(FrameAction::kHold, match_receiver(kA));
+  start_nodes({kA});
+  run_for(500ms);
+  Call write = start_write();
+  run_for(4s);
+  release_frames();
+  EXPECT_EQ(wait_for_completion(write), Completion::kSucceeded);
+}
+
 TEST_P(OfflineScenarioTest, WaitingRequestsFailWhenTheRestoringReplicaStops) {
   start_outage();
   wait_for_state(SealState::kSealed);

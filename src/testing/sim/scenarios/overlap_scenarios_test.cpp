@@ -1,7 +1,7 @@
 // Faults that arrive while the cluster still handles an earlier one.
 
+#include "cluster/guard/guard_messages.h"
 #include "cluster/membership/messages.h"
-#include "cluster/replication/split_guard.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -108,7 +108,7 @@ TEST_P(OverlapScenarioTest, ReducedAckSetCommitsAsSoonAsTheOtherAckSetsReply) {
   start_with_arbitrator_as_witness_of_last_group();
   ASSERT_TRUE(get_view().get_group(witnesses_.front()).is_witnessed_by_arbitrator());
   cluster_->set_load(0);
-  intercept_frames<SplitProbeReply>(FrameAction::kHold, match_receiver(kA));
+  intercept_frames<GuardEcho>(FrameAction::kHold, match_receiver(kA));
   crash_nodes({kB});
   Call write = start_write();
   run_for(15ms);

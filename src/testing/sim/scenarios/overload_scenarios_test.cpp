@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/local_messages.h"
-#include "testing/sim/cluster.h"
+#include "testing/sim/charge_load.h"
 
 namespace tessdb::sim {
 namespace {
@@ -13,27 +13,15 @@ class OverloadScenarioTest : public testing::Test {
   static constexpr ServiceTime kServiceTime{
       .per_packet = 10us, .per_frame = 55us, .per_byte = 10ns};
   static constexpr double kCapacity = 24'000;  // Transactions per second.
-  static constexpr std::int64_t kAccountCount = 1000;
 
-  // The transactions that have ended during one call of offer_load.
-  struct Tally {
-    std::map<ErrorCode, std::int64_t> error_counts;
-    std::int64_t commit_count = 0;
-    Duration max_latency{};
-  };
+  using Tally = ChargeLoad::Tally;
 
-  OverloadScenarioTest() : cluster_({.shape = {.group_count = 3, .partitions_per_worker = 2}}) {}
+  explicit OverloadScenarioTest(const ClusterConfig& config = {})
+      : cluster_({.shape = {.group_count = 3, .partitions_per_worker = 2}, .config = config}) {}
 
   void SetUp() override {
     ASSERT_TRUE(cluster_.start().is_ok());
-    for (const TableSchema& schema :
-         {TableSchema{"charged_account", {{"id"}, {"spent"}}, {"id"}},
-          TableSchema{
-              "charged_session", {{"id"}, {"account_id"}, {"state", ValueType::kText}}, {"id"}}}) {
-      get_client().create_table_async(schema,
-                                      [](const auto& result) { EXPECT_TRUE(result.is_ok()); });
-      cluster_.run_for(100ms);
-    }
+    load_.emplace(cluster_, ChargeLoad::Options());
     for (const NodeId node : cluster_.list_processes()) {
       simulation_.set_service_time(node, kServiceTime);
     }
@@ -48,26 +36,15 @@ class OverloadScenarioTest : public testing::Test {
 
   void TearDown() override {
     offer_load(0, 1s);
-    EXPECT_EQ(ended_count_, started_count_);
-    EXPECT_EQ(read_total_spent(), total_commit_count_);
+    EXPECT_EQ(load_->get_pending_count(), 0);
+    EXPECT_EQ(load_->read_total_spent(), load_->get_commit_count());
     EXPECT_LE(max_durable_lag_ / 1ms, 1000);
     EXPECT_TRUE(cluster_.get_monitor().get_violation().is_ok());
   }
 
   void slow_down_network() { simulation_.get_network().get_conditions().latency = {1ms, 4500us}; }
 
-  Tally offer_load(double rate, Duration duration) {
-    constexpr Duration kBatchInterval = 500us;
-    tally_ = {};
-    double due_count = 0;
-    for (Duration elapsed{}; elapsed < duration; elapsed += kBatchInterval) {
-      for (due_count += rate * (kBatchInterval / 1.0s); due_count >= 1; --due_count) {
-        start_charge();
-      }
-      cluster_.run_for(kBatchInterval);
-    }
-    return tally_;
-  }
+  Tally offer_load(double rate, Duration duration) { return load_->offer_load(rate, duration); }
 
   void expect_capacity_during_overload(double factor) {
     const ViewNumber view = cluster_.get_monitor().get_view().number;
@@ -80,7 +57,7 @@ class OverloadScenarioTest : public testing::Test {
     EXPECT_FALSE(offer_load(kCapacity / 2, 1s).error_counts.contains(ErrorCode::kOutcomeUnknown));
     const Tally recovered = offer_load(kCapacity / 2, 500ms);
     EXPECT_TRUE(recovered.error_counts.empty());
-    EXPECT_LE(recovered.max_latency / 1us, 2 * normal.max_latency / 1us);
+    EXPECT_LE(recovered.get_max_latency() / 1us, 2 * normal.get_max_latency() / 1us);
     EXPECT_EQ(cluster_.get_monitor().get_view().number, view);
   }
 
@@ -100,61 +77,7 @@ class OverloadScenarioTest : public testing::Test {
   Simulation& simulation_ = cluster_.get_simulation();
 
  private:
-  // The parameters are the session, its account if it is new, and its state.
-  static Program make_charge() {
-    Program program;
-    const Expression account_id = coalesce(
-        program.read("charged_session", {parameter(0)}).get_column("account_id"), parameter(1));
-    program.upsert("charged_account", {account_id}).set("spent", coalesce(column("spent"), 0) + 1);
-    program.upsert("charged_session", {parameter(0)})
-        .set("account_id", account_id)
-        .set("state", parameter(2));
-    return program;
-  }
-
-  AsyncClient& get_client() {
-    return cluster_.get_client(random_.draw_element(cluster_.get_client_hosts())).get_library();
-  }
-
-  void start_charge() {
-    const std::vector<Value> parameters = {kAccountCount + started_count_++,
-                                           random_.draw_between(0, kAccountCount - 1),
-                                           std::string(200, 's')};
-    get_client().execute_async(
-        charge_, parameters, {.timeout = 5s},
-        [this, start_time = simulation_.get_time()](const TransactionResult& result) {
-          ++ended_count_;
-          tally_.max_latency = std::max(tally_.max_latency, simulation_.get_time() - start_time);
-          if (result.is_ok()) {
-            ++tally_.commit_count;
-            ++total_commit_count_;
-          } else {
-            ++tally_.error_counts[result.get_code()];
-          }
-        });
-  }
-
-  std::int64_t read_total_spent() {
-    Program program;
-    for (std::int64_t id = 0; id < kAccountCount; ++id) {
-      program.read("charged_account", {id}).returning_columns({"spent"});
-    }
-    const auto total = std::make_shared<std::int64_t>();
-    get_client().execute_async(program, {}, {}, [total](const TransactionResult& result) {
-      for (std::size_t index = 0; index < result.size(); ++index) {
-        *total += result[index].get_value(0).get_int64();
-      }
-    });
-    cluster_.run_for(1s);
-    return *total;
-  }
-
-  const PreparedTransaction charge_ = make_charge();
-  Random random_{1};
-  Tally tally_;
-  std::int64_t started_count_ = 0;
-  std::int64_t ended_count_ = 0;
-  std::int64_t total_commit_count_ = 0;
+  std::optional<ChargeLoad> load_;
   Duration max_durable_lag_{};
 };
 
@@ -165,6 +88,61 @@ TEST_F(OverloadScenarioTest, CompletesItsCapacityAndRefusesTheExcess) {
 TEST_F(OverloadScenarioTest, CompletesItsCapacityOnASlowNetwork) {
   slow_down_network();
   expect_capacity_during_overload(2);
+}
+
+// No view changes, however late a node answers.
+class StableOverloadScenarioTest : public OverloadScenarioTest {
+ protected:
+  StableOverloadScenarioTest()
+      : OverloadScenarioTest({.membership = {.min_suspicion_timeout = 1s,
+                                             .descheduled_worker_timeout = 2s,
+                                             .exclusion_timeout = 2s,
+                                             .slow_node_timeout = 60s,
+                                             .control_timeout = 1s}}) {}
+};
+
+TEST_F(StableOverloadScenarioTest, DelayAtIdleWorkersLimitsNoThroughput) {
+  constexpr double kRate = 0.7 * kCapacity;
+  offer_load(kRate, 500ms);
+  simulation_.get_network().get_conditions().latency = {18ms, 24ms};
+  EXPECT_TRUE(offer_load(kRate, 3s).error_counts.empty());
+  const Tally tally = offer_load(kRate, 1s);
+  EXPECT_TRUE(tally.error_counts.empty());
+  EXPECT_GE(tally.commit_count, 0.97 * kRate);
+  EXPECT_LE(tally.get_max_latency() / 1ms, 400);  // Six hops and the guard take about 300 ms.
+}
+
+// The round trip exceeds the shortest one by more than the target delay of the clients' windows.
+TEST_F(StableOverloadScenarioTest, DelayAtIdleWorkersLeavesTheSendWindowsOpen) {
+  constexpr double kRate = 0.6 * kCapacity;
+  offer_load(kRate, 500ms);
+  for (const NodeId host : cluster_.get_client_hosts()) {
+    simulation_.get_network().get_conditions().host_links[host].delay = {70ms, 70ms};
+  }
+  offer_load(kRate, 2s);
+  const Tally tally = offer_load(kRate, 1s);
+  EXPECT_TRUE(tally.error_counts.empty());
+  EXPECT_GE(tally.commit_count, 0.97 * kRate);
+  EXPECT_LE(tally.get_max_latency() / 1ms, 150);
+}
+
+TEST_F(StableOverloadScenarioTest, BacklogAtOneWorkerRefusesOnlyTheTransactionsThatNeedIt) {
+  constexpr NodeId kSlowNode{3};
+  constexpr double kRate = 0.7 * kCapacity;
+  const GroupId slow_group = cluster_.get_topology().get_group(kSlowNode);
+  simulation_.set_service_time(kSlowNode,
+                               {.per_packet = 20us, .per_frame = 110us, .per_byte = 20ns});
+  offer_load(kRate, 4s);
+  const Tally tally = offer_load(kRate, 2s);
+  EXPECT_TRUE(tally.error_counts.contains(ErrorCode::kOverloaded));
+  for (const ChargeLoad::Charge& charge : tally.charges) {
+    if (charge.session_group != slow_group && charge.account_group != slow_group) {
+      ASSERT_EQ(charge.code, ErrorCode::kOk);
+      ASSERT_LE(charge.latency / 1ms, 100);
+    }
+  }
+  EXPECT_EQ(simulation_.sum_counters()["forwarded_requests_total"], 0);
+  simulation_.set_service_time(kSlowNode, kServiceTime);
 }
 
 TEST_F(OverloadScenarioTest, PausesInTurnCauseNoError) {
@@ -185,7 +163,7 @@ TEST_F(OverloadScenarioTest, CommitsDoNotWaitForTheLogSinceTheDurableEpoch) {
   simulation_.get_disk({2}).get_conditions().stalled_until = simulation_.get_time() + 750ms;
   offer_load(kRate, 700ms);
   simulation_.pause_process({3}, 300ms);
-  EXPECT_LE(offer_load(kRate, 1s).max_latency / 1ms, 250);
+  EXPECT_LE(offer_load(kRate, 1s).get_max_latency() / 1ms, 250);
 }
 
 TEST_F(OverloadScenarioTest, NodeThatLosesCpuTimeGivesUpItsPrimariesAndStaysLive) {
@@ -203,6 +181,17 @@ TEST_F(OverloadScenarioTest, NodeThatLosesCpuTimeGivesUpItsPrimariesAndStaysLive
   simulation_.pause_process(cluster_.get_monitor().get_view().leader, 300ms);
   EXPECT_FALSE(cluster_.run_until([&] { return count_primaries() > 0; }, 5s));
   EXPECT_TRUE(cluster_.run_until([&] { return count_primaries() == 2; }, 20s));
+}
+
+TEST_F(OverloadScenarioTest, LeaderThatLosesCpuTimeHandsOverTheLeadership) {
+  const auto get_leader = [&] { return cluster_.get_monitor().get_view().leader; };
+  const NodeId slow_node = get_leader();
+  for (Duration elapsed{}; elapsed < 8s && get_leader() == slow_node; elapsed += 5ms) {
+    simulation_.pause_thread(get_worker_endpoint(slow_node, 0), 2ms, PauseKind::kDescheduled);
+    EXPECT_TRUE(offer_load(0.1 * kCapacity, 5ms).error_counts.empty());
+    ASSERT_TRUE(cluster_.get_monitor().is_live(slow_node));
+  }
+  EXPECT_NE(get_leader(), slow_node);
 }
 
 TEST_F(OverloadScenarioTest, FlappingNodesOnASlowNetworkCauseNoError) {

@@ -10,29 +10,6 @@ class PlacementScenarioTest : public ScenarioTest {
  protected:
   PlacementScenarioTest() { options_.config.transaction.scan_page_bytes = 256; }
 
-  // Starts `added_count` nodes of `group`, asks the cluster for the change, and returns them.
-  Nodes change_nodes(GroupId group, std::size_t added_count, const Nodes& retired_nodes) {
-    ClusterConfig config = get_simulation().get_config();
-    config.topology.group_count = std::max<int>(config.topology.group_count, group.value + 1);
-    std::vector<NodePlacement> desired_nodes = get_view().topology.nodes;
-    for (const NodeId node : retired_nodes) {
-      desired_nodes[node.value].stage = NodeStage::kRetired;
-    }
-    Nodes nodes;
-    while (nodes.size() < added_count) {
-      nodes.push_back({static_cast<std::uint16_t>(desired_nodes.size())});
-      desired_nodes.push_back({.group = group, .description = {.worker_count = 1}});
-      config.topology.nodes.push_back(desired_nodes.back());
-    }
-    get_simulation().set_config(std::move(config));
-    start_nodes(nodes);
-    cluster_->get_operator().send_command(kB, ReconfigureCommand{std::move(desired_nodes)});
-    return nodes;
-  }
-
-  Nodes add_group() { return change_nodes({get_view().topology.group_count}, GetParam(), {}); }
-  void retire_group(GroupId group) { change_nodes(group, 0, cluster_->list_group(group)); }
-
   AsyncClient& get_library() { return cluster_->get_client(clients_[0]).get_library(); }
 
   Result<ScanCursor> open_scan(AsyncClient& library) {
@@ -224,6 +201,22 @@ TEST_P(PlacementScenarioTest, MoveWaitsForAnOpenScan) {
   start_cluster();
   expect_scan_to_survive([&] { retire_group({1}); });
   wait_until("the retirement", [&] { return cluster_->is_retired(witnesses_.front()); });
+}
+
+TEST_P(PlacementScenarioTest, MoveContinuesWhenItsTargetEndsATransferOfWitnessLogs) {
+  options_.config.replication.copy_piece_bytes = ReplicationSettings().copy_piece_bytes;
+  start_cluster();
+  cluster_->set_load(1000);
+  run_for(2s);
+  cluster_->set_load(100);
+  retire_group({1});
+  for (int count = 0; count < 10; ++count) {
+    get_simulation().inject_message(get_worker_endpoint(kB, 0), get_worker_endpoint(kA, 0),
+                                    PieceMarker{});
+    run_for(50ms);
+  }
+  wait_until(
+      "the retirement", [&] { return cluster_->is_retired(witnesses_.front()); }, 3s);
 }
 
 TEST_P(PlacementScenarioTest, ReplacementOfANodeWaitsForAnOpenScan) {

@@ -117,6 +117,60 @@ TEST_P(RackScenarioTest, CrashOfTheArbitratorStopsServiceUntilTheRackReturns) {
   expect_service_without_loss(write);
 }
 
+TEST_P(RackScenarioTest, ArbitratorThatCrashedRepeatedlyRestoresServiceWithoutTheRack) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  pause_nodes(first_side_);
+  Call write = commit_without_rack();
+  for (const Duration run_time : {5ms, 1000ms, 10ms, 1000ms}) {
+    crash_nodes({kArbitratorId});
+    start_nodes({kArbitratorId});
+    run_for(run_time);
+  }
+  expect_service_without_loss(write);
+  EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+// Without its shared memory, its disk may be an old copy that lacks a vote for the other rack.
+TEST_P(RackScenarioTest, ArbitratorWhoseHostHasRestartedWaitsForTheRack) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  pause_nodes(first_side_);
+  Call write = commit_without_rack();
+  cut_power({kArbitratorId});
+  start_nodes({kArbitratorId});
+  run_for(3s);
+  EXPECT_FALSE(get_monitor().is_serving(kB));
+  resume_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
+// The arbitrator has voted for the promotion of the first rack, which the second does not know.
+TEST_P(RackScenarioTest, CrashedArbitratorDoesNotLetAReplacedRackServe) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  pause_nodes(first_side_);
+  commit_without_rack();
+  const DiskImage old_disk = get_disk(kArbitratorId).get_image();
+  pause_nodes(second_side_);
+  resume_nodes(first_side_);
+  wait_until_removed(second_side_);
+  run_for(3s);
+  Call write = commit_write();
+  pause_nodes(first_side_);
+  crash_nodes({kArbitratorId});
+  Disk& disk = get_disk(kArbitratorId);
+  const DiskImage mirrors = disk.get_shared_memory().get_image();
+  disk.set_image(old_disk);
+  disk.get_shared_memory().set_image(mirrors);
+  start_nodes({kArbitratorId});
+  resume_nodes(second_side_);
+  run_for(3s);
+  EXPECT_FALSE(is_live(kB));
+  resume_nodes(first_side_);
+  expect_service_without_loss(write);
+}
+
 TEST_P(RackScenarioTest, FormerPrimaryReplacesANodeThatStartedACopyBeforeItsPromotionWasChosen) {
   options_.shape.group_count = 1;
   ReplicationSettings& settings = options_.config.replication;

@@ -80,6 +80,10 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   void power_cycle_cluster();
   // Waits until the cluster is healthy, and then fails the peers of `node`, so that it answers.
   void serve_from(NodeId node);
+  // Starts `added_count` nodes of `group`, asks the cluster for the change, and returns them.
+  Nodes change_nodes(GroupId group, std::size_t added_count, const Nodes& retired_nodes);
+  Nodes add_group() { return change_nodes({get_view().topology.group_count}, GetParam(), {}); }
+  void retire_group(GroupId group) { change_nodes(group, 0, cluster_->list_group(group)); }
 
   // Applies `action` to each M that is sent and satisfies predicate(event, message), until
   // release_frames. Returns the number of such frames, which keeps counting.

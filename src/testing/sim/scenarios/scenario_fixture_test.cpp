@@ -34,6 +34,8 @@ ScenarioTest::ScenarioTest() {
   options_.shape = {.group_count = 2, .replica_count = GetParam()};
   options_.config.replication.copy_piece_bytes = 256;
   options_.config.replication.learner_window_bytes = 1 * kKiB;
+  // The scripts write so rarely that their writes would not use the collectors.
+  options_.config.replication.rare_write_gap_per_node = kIndefinitely;
   options_.config.durability.log_segment_bytes = 64 * kKiB;
   options_.config.durability.disk_io_bytes = 16 * kKiB;
   options_.config.durability.checkpoint_interval = 1s;
@@ -53,6 +55,9 @@ void ScenarioTest::TearDown() {
 
 void ScenarioTest::start_cluster() {
   cluster_ = std::make_unique<Cluster>(options_);
+  if (std::getenv("TESSDB_SCENARIO_KEEPS_MIRRORS") != nullptr) {
+    get_simulation().set_keeps_shared_memory(true);
+  }
   throw_if_error(cluster_->start());
   get_network().set_interceptor([this](const FrameEvent& event) { return apply_rules(event); });
   while (clients_.size() < 2) {
@@ -141,6 +146,26 @@ void ScenarioTest::restart_with_empty_disk(NodeId node) {
   crash_nodes({node});
   get_disk(node).set_image({});
   start_nodes({node});
+}
+
+Nodes ScenarioTest::change_nodes(GroupId group, std::size_t added_count,
+                                 const Nodes& retired_nodes) {
+  ClusterConfig config = get_simulation().get_config();
+  config.topology.group_count = std::max<int>(config.topology.group_count, group.value + 1);
+  std::vector<NodePlacement> desired_nodes = get_view().topology.nodes;
+  for (const NodeId node : retired_nodes) {
+    desired_nodes[node.value].stage = NodeStage::kRetired;
+  }
+  Nodes nodes;
+  while (nodes.size() < added_count) {
+    nodes.push_back({static_cast<std::uint16_t>(desired_nodes.size())});
+    desired_nodes.push_back({.group = group, .description = {.worker_count = 1}});
+    config.topology.nodes.push_back(desired_nodes.back());
+  }
+  get_simulation().set_config(std::move(config));
+  start_nodes(nodes);
+  cluster_->get_operator().send_command(kB, ReconfigureCommand{std::move(desired_nodes)});
+  return nodes;
 }
 
 void ScenarioTest::power_cycle_cluster() {

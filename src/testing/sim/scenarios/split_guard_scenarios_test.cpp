@@ -1,6 +1,6 @@
 // Splits with a whole group on each side, and faults of the leader that must not look like one.
 
-#include "cluster/replication/split_guard.h"
+#include "cluster/guard/guard_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -23,33 +23,48 @@ class SplitGuardScenarioTest : public ScenarioTest {
     EXPECT_EQ(wait_for_completion(write), Completion::kSucceeded);
     EXPECT_LT(Duration(write.end_time - write.start_time) / 1.0ms, timeout / 1.0ms);
   }
+
+  void expect_commits_of_one_side() {
+    start_cluster();
+    const Nodes arbitrator{kArbitratorId};
+    for (const auto& [first, second] :
+         {std::pair(arbitrator, Nodes{}), std::pair(Nodes{}, arbitrator),
+          std::pair(Nodes{}, Nodes{})}) {
+      split_off_last_group(first, second);
+      Call leader_side_write = start_stamp(key_);
+      Call other_side_write = start_stamp(remote_key_);
+      run_for(20ms);
+      Call read = start_call({{history::StepKind::kReadField, remote_key_, 0, history::kStamp}});
+      // The leader's side commits, but acknowledges nothing, because the other group may be lost.
+      EXPECT_EQ(read_field(key_, history::kStamp), leader_side_write.id);
+      run_for(3s);
+      EXPECT_NE(leader_side_write.completion, Completion::kSucceeded);
+      EXPECT_NE(other_side_write.completion, Completion::kSucceeded);
+      EXPECT_EQ(read.completion, Completion::kFailed);
+      get_network().heal_partitions();
+      wait_until_healthy();
+      run_for(1s);
+      expect_commit_within(50ms);
+    }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, SplitGuardScenarioTest, testing::Values(2, 3),
                          testing::PrintToStringParamName());
 
 TEST_P(SplitGuardScenarioTest, OnlyOneSideCommitsWhereverTheArbitratorIs) {
   options_.shape.group_count = 3;
-  start_cluster();
-  const Nodes arbitrator{kArbitratorId};
-  for (const auto& [first, second] :
-       {std::pair(arbitrator, Nodes{}), std::pair(Nodes{}, arbitrator),
-        std::pair(Nodes{}, Nodes{})}) {
-    split_off_last_group(first, second);
-    Call leader_side_write = start_stamp(key_);
-    Call other_side_write = start_stamp(remote_key_);
-    run_for(20ms);
-    Call read = start_call({{history::StepKind::kReadField, remote_key_, 0, history::kStamp}});
-    // The leader's side commits, but acknowledges nothing, because the other group may be lost.
-    EXPECT_EQ(read_field(key_, history::kStamp), leader_side_write.id);
-    run_for(3s);
-    EXPECT_NE(leader_side_write.completion, Completion::kSucceeded);
-    EXPECT_NE(other_side_write.completion, Completion::kSucceeded);
-    EXPECT_EQ(read.completion, Completion::kFailed);
-    get_network().heal_partitions();
-    wait_until_healthy();
-    run_for(1s);
-    expect_commit_within(50ms);
-  }
+  expect_commits_of_one_side();
+}
+
+TEST_P(SplitGuardScenarioTest, SideWithTheSecondCollectorDoesNotCommit) {
+  options_.config.replication.max_direct_guard_groups = 1;
+  expect_commits_of_one_side();
+}
+
+TEST_P(SplitGuardScenarioTest, SideWithAWholeSectionDoesNotCommit) {
+  options_.shape.group_count = 4;
+  options_.config.replication.max_guard_section_nodes = GetParam();
+  expect_commits_of_one_side();
 }
 
 // Backups relay the handoff and its decision before either record is committed.
@@ -75,8 +90,9 @@ TEST_P(SplitGuardScenarioTest, OtherGroupsReplaceALeaderThatDoesNotReply) {
   start_cluster();
   const ViewNumber view = get_view().number;
   const int& lost_count =
-      intercept_frames<SplitProbe>(FrameAction::kBreak, match_receiver(get_view().leader));
-  expect_commit_within(25ms);
+      intercept_frames<GuardRequest>(FrameAction::kBreak, match_receiver(get_view().leader));
+  intercept_frames<GuardProbe>(FrameAction::kBreak, match_receiver(get_view().leader));
+  expect_commit_within(5ms);
   expect_commit_within(5ms);
   EXPECT_GT(lost_count, 0);
   EXPECT_EQ(get_view().number, view);

@@ -197,5 +197,36 @@ TEST_P(ScenarioTest, SplitWhileTheLeadersGroupCannotReachTheArbitrator) {
   commit_write();
 }
 
+class RestartDuringSplitScenarioTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Replicas, RestartDuringSplitScenarioTest, testing::Values(2),
+                         testing::PrintToStringParamName());
+
+// The arbitrator reaches both sides. It is draining, so no view can suspend either of them.
+TEST_P(RestartDuringSplitScenarioTest, SuccessorDoesNotResumeTheServiceOfEitherSide) {
+  start_cluster();
+  const NodeId first = witnesses_.front();
+  const NodeId second = witnesses_.back();
+  crash_nodes({kB, second});
+  wait_until_removed({kB, second});
+  run_for(300ms);
+  start_nodes({second});
+  wait_until("new witnesses", [&] { return !get_view().get_group(kA).former_witnesses.empty(); });
+  cluster_->get_operator().send_exit_signal(kArbitratorId);
+  get_network().partition_hosts({kA, first}, {second});
+  run_for(3s);
+  for (const NodeId node : {second, first}) {
+    cluster_->get_operator().send_exit_signal(node);
+    wait_until("the exit", [&] { return !get_simulation().is_running(node); });
+    start_nodes({node});
+    wait_until("the successor", [&] { return is_live(node); });
+    ASSERT_EQ(get_view().get_group(node).live.size(), 2);
+    EXPECT_FALSE(cluster_->run_until(
+        [&] { return get_monitor().is_serving(first) || get_monitor().is_serving(second); }, 1s));
+  }
+  get_network().heal_partitions();
+  wait_until("the exit of the arbitrator",
+             [&] { return !get_simulation().is_running(kArbitratorId); });
+}
+
 }  // namespace
 }  // namespace tessdb::sim

@@ -5,6 +5,7 @@
 #include "cluster/durability/disk_messages.h"
 #include "cluster/replication/idle_marker.h"
 #include "cluster/replication/messages.h"
+#include "cluster/replication/mirror_files.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -41,7 +42,9 @@ class WitnessLogScenarioTest : public ScenarioTest {
 
   DiskImage list_tail_mirrors() {
     DiskImage files = get_disk(kArbitratorId).get_shared_memory().get_image();
-    std::erase_if(files, [](const auto& file) { return is_idle_marker(file.first); });
+    std::erase_if(files, [](const auto& file) {
+      return is_idle_marker(file.first) || file.first.starts_with(kMirrorFilePrefix);
+    });
     return files;
   }
 
@@ -285,6 +288,21 @@ TEST_P(WitnessLogScenarioTest, NodeThatCrashesBeforeItsDiskHasCaughtUpTakesOver)
   expect_takeover_after_power_loss_of_a();
 }
 
+// The log of B starts at its copy, so only the witnesses have the records before that.
+TEST_P(WitnessLogScenarioTest, AdmissionOfACopyKeepsTheWitnessesOfALaggingDisk) {
+  start_cluster();
+  crash_nodes({kB});
+  wait_until_removed({kB});
+  run_for(1s);
+  get_simulation().pause_thread({kA, kLogLane}, kIndefinitely);
+  ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
+  get_disk(kB).set_image({});
+  start_nodes({kB});
+  wait_until("the admission", [&] { return is_live(kB); });
+  run_for(5ms);
+  expect_takeover_after_power_loss_of_a();
+}
+
 TEST_P(WitnessLogScenarioTest, LogSurvivesManyPausesOfAWitnessDuringTheBackfill) {
   options_.shape.group_count = 2;
   start_cluster();
@@ -523,6 +541,37 @@ TEST_P(WitnessLogScenarioTest, AbsentNodeStartsNoCopyWhileTheWitnessesOfARecover
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
+// The witness answers the last probe during its backfill, and afterwards sends only pieces.
+TEST_P(WitnessLogScenarioTest, FetchThatFallsBehindAfterARecoveryBecomesACopy) {
+  options_.shape.group_count = 1;
+  options_.config.durability.checkpoint_interval = 100ms;
+  options_.config.replication.copy_piece_bytes = 64;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(3500ms);
+  cut_power(cluster_->list_processes());
+  const DurationRange latency =
+      std::exchange(get_network().get_conditions().latency, DurationRange{6ms, 6ms});
+  cluster_->set_load(600);
+  start_nodes(cluster_->list_processes());
+  wait_for_increment("replication_copies_total", get_counter("replication_copies_total"));
+  get_network().get_conditions().latency = latency;
+}
+
+// The witness answers every probe, so the time between its pieces is no pause.
+TEST_P(WitnessLogScenarioTest, FetchWithSecondsBetweenItsPiecesBecomesACopy) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(3s);
+  resume_nodes({kA});
+  for (int count = 0; count < 8 && get_counter("replication_copies_total") == 0; ++count) {
+    pause_witness_stores({kArbitratorId}, 1200ms);
+    run_for(1205ms);
+  }
+  EXPECT_GT(get_counter("replication_copies_total"), 0);
+}
+
 TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsErasedPeersAfterAClusterStop) {
   start_cluster();
   Call write = stop_cluster_without_a();
@@ -551,9 +600,7 @@ TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesPeersThatAreErasedAsTheyRestore
     get_disk(peer).set_image({});
   }
   start_nodes(Nodes{kA} + peers_);
-  wait_until(
-      "the second recovery", [&] { return get_view().get_generation() == 3; }, 1min);
-  expect_takeover(write, 3);
+  expect_takeover(write, 2);
 }
 
 TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsDeclaredPeersAfterAClusterStop) {
@@ -711,6 +758,21 @@ TEST_P(WitnessLogScenarioTest, NodeThatLosesTheSourceOfItsCopyRestoresItsEarlier
   run_for(1500ms);
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   EXPECT_EQ(get_view().get_generation(), 1);
+}
+
+TEST_P(WitnessLogScenarioTest, FetchIgnoresTheCopyRateWhileNoLiveReplicaRuns) {
+  options_.shape.group_count = 1;
+  options_.config.replication.max_copy_bytes_per_second = 64 * kKiB;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(12s);
+  Call write = commit_write();
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  wait_until(
+      "the promotion", [&] { return is_live(kA); }, 1500ms);
+  wait_for_promotion();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
 TEST_P(WitnessLogScenarioTest, LearnerMayBeAsSlowAsTheWitnesses) {
@@ -887,6 +949,11 @@ TEST_P(ArbitratorLogScenarioTest, NodeOfTheOnlyGroupTakesOverAfterAPowerLossOfTh
 TEST_P(ArbitratorLogScenarioTest, RestartedRackTakesOverAfterTwoRestartsOfTheArbitrator) {
   Call write = commit_without_rack(2);
   crash_nodes(Nodes{kArbitratorId} + first_side_);
+  // With its votes, service would resume, and the power loss would end the proof of the new
+  // commits.
+  get_disk(kArbitratorId)
+      .get_shared_memory()
+      .remove_file(format_mirror_name(get_view().arbitrator.incarnation, "votes"));
   start_nodes({kArbitratorId});
   run_for(1s);
   cut_power(Nodes{kArbitratorId} + second_side_);
@@ -999,9 +1066,8 @@ TEST_P(ArbitratorLogScenarioTest, MalformedSharedMemoryIsDiscarded) {
 
 TEST_P(ArbitratorLogScenarioTest, SharedMemoryStaysSmallAndIsFreedWhenTheRackReturns) {
   commit_without_rack(2);
-  const Disk& shared_memory = get_disk(kArbitratorId).get_shared_memory();
-  EXPECT_EQ(shared_memory.get_image().size(), get_view().topology.get_partition_count());
-  for (const auto& [name, contents] : shared_memory.get_image()) {
+  EXPECT_EQ(list_tail_mirrors().size(), get_view().topology.get_partition_count());
+  for (const auto& [name, contents] : get_disk(kArbitratorId).get_shared_memory().get_image()) {
     EXPECT_LT(contents.size(), 32 * kKiB) << name;
   }
   resume_nodes(first_side_);

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "cluster/replication/mirror_files.h"
+#include "cluster/replication/witness_store_messages.h"
+#include "protocol/actor.h"
+#include "protocol/view.h"
+
+namespace tessdb {
+
+// A worker's side of the ExitRecord of its predecessors: where each log must end for this process
+// to replace them, and the records of their replicas that were not durable. The witness lane stores
+// those as one tail for each partition.
+class InheritedLogs {
+ public:
+  // Both arguments outlive this object. `view` is the worker's current one.
+  InheritedLogs(const ActorContext& actor, const View& view) : actor_(actor), view_(view) {}
+
+  void set_record(ExitRecord record) { record_ = std::move(record); }
+  // Takes the tail out of `stored` if it ends an inherited replica log.
+  void take_tail(StoredWitnessLog& stored);
+  // Removes the tails from memory and disk once no view can ask for them.
+  void discard_obsolete_tails();
+
+  // Returns true if the view lists a process that the record covers.
+  [[nodiscard]] bool is_predecessor_listed() const;
+  // Returns true if the ends come from the mirror of a crashed process.
+  [[nodiscard]] bool has_mirrored_ends() const { return record_.ends.is_mirrored; }
+  // Returns std::nullopt if the predecessors had no complete replica of `partition`.
+  [[nodiscard]] std::optional<ReplicaLogEnd> find_replica_end(PartitionId partition) const;
+  // Returns the last records of `partition` that the predecessors have left on disk or in shared
+  // memory. Each piece ends where the record says.
+  [[nodiscard]] std::vector<LogPiece> list_tails(PartitionId partition) const;
+  // Returns the position that a witness log must reach: 0 if nothing was acknowledged.
+  [[nodiscard]] LogPosition get_witness_end(PartitionId partition) const;
+  // Returns the records up to that position that a crashed predecessor has left in shared memory.
+  [[nodiscard]] std::optional<MirroredTail> find_witness_tail(PartitionId partition) const;
+
+ private:
+  struct Tail {
+    WitnessPieceId id = 0;
+    LogPiece piece;
+  };
+
+  const ActorContext& actor_;
+  const View& view_;
+  ExitRecord record_;
+  std::map<PartitionId, Tail> tails_;
+};
+
+// Returns the request that stores `tail`, the last records of a replica up to `last`. It
+// refers to `tail`, and has no ID.
+WriteWitnessPiece make_replica_tail_request(const View& view, PartitionId partition,
+                                            Incarnation writer, const LogPiece& tail,
+                                            LogPosition last);
+
+}  // namespace tessdb

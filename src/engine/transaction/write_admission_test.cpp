@@ -1,0 +1,40 @@
+#include <gtest/gtest.h>
+
+#include "engine/transaction/test_client.h"
+
+namespace tessdb::transaction_testing {
+namespace {
+
+struct WriteAdmissionTest : ::testing::Test, AccountCluster {
+  void refuse_writes(bool is_for_backlog) {
+    const Epoch epoch = get_state({0}).get_epoch();
+    const Status refusal{ErrorCode::kUnavailable, "refused"};
+    for (PartitionId partition; partition.value < get_topology().get_partition_count();
+         ++partition.value) {
+      get_primary(partition).service.set_backlog_refusal(refusal);
+    }
+    broadcast_message(
+        EpochUpdate{.announced = epoch, .write_refusal = is_for_backlog ? Status() : refusal});
+  }
+
+  bool commit_transfer(Duration age) {
+    TestRequest request = build_request(make_transfer(ids[0], ids[2], 10));
+    request.fields.flags.age_milliseconds = age / 1ms;
+    return find_code(send_request(request)) == ErrorCode::kOk;
+  }
+};
+
+TEST_F(WriteAdmissionTest, OldestWritePassesTheBacklogOfItsHomeAndItsParticipant) {
+  refuse_writes(/*is_for_backlog=*/true);
+  EXPECT_FALSE(commit_transfer(100ms));
+  EXPECT_TRUE(commit_transfer(2s));
+  EXPECT_FALSE(commit_transfer(1s));
+}
+
+TEST_F(WriteAdmissionTest, NoWritePassesAnotherRefusal) {
+  refuse_writes(/*is_for_backlog=*/false);
+  EXPECT_FALSE(commit_transfer(2s));
+}
+
+}  // namespace
+}  // namespace tessdb::transaction_testing

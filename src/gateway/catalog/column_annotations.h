@@ -1,0 +1,87 @@
+#pragma once
+
+// What SQL knows about a column and the cluster does not. Each line of ColumnSchema::annotation is
+// "sql_NAME:VALUE". The cluster does not validate them.
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include "engine/program/codecs.h"
+#include "gateway/sql_error.h"
+#include "gateway/types/sql_type.h"
+
+namespace tessdb::gateway {
+
+inline void add_annotation(ColumnSchema& column, std::string_view name, std::string_view value) {
+  column.annotation.append(column.annotation.empty() ? "sql_" : "\nsql_")
+      .append(name)
+      .append(":")
+      .append(value);
+}
+
+inline std::vector<std::string> list_annotations(const ColumnSchema& column,
+                                                 std::string_view name) {
+  const std::string prefix = "sql_" + std::string(name) + ":";
+  std::vector<std::string> values;
+  for (const absl::string_view line : absl::StrSplit(column.annotation, '\n')) {
+    if (line.substr(0, prefix.size()) == prefix) {
+      values.emplace_back(line.substr(prefix.size()));
+    }
+  }
+  return values;
+}
+
+template <typename T>
+void add_encoded_annotation(ColumnSchema& column, std::string_view name, const T& value) {
+  add_annotation(column, name, absl::Base64Escape(encode_to_string(value)));
+}
+
+template <typename T>
+std::vector<T> list_encoded_annotations(const ColumnSchema& column, std::string_view name) {
+  std::vector<T> values;
+  for (const std::string& text : list_annotations(column, name)) {
+    std::string encoded;
+    if (std::optional<T> value =
+            absl::Base64Unescape(text, &encoded) ? decode<T>(encoded) : std::nullopt) {
+      values.push_back(*std::move(value));
+    }
+  }
+  return values;
+}
+
+inline SqlType get_sql_type(const ColumnSchema& column) {
+  if (const std::vector<EnumType> types = list_encoded_annotations<EnumType>(column, "enum");
+      !types.empty() && SqlType(column.get_type()) == SqlTypeId::kText) {
+    return make_enum_type(types[0]);
+  }
+  for (const std::string& name : list_annotations(column, "type")) {
+    if (const std::optional<SqlType> type = find_type_by_name(name);
+        type && type->is_storable() && type->get_column_type() == column.get_type()) {
+      return *type;
+    }
+  }
+  return SqlType(column.get_type());
+}
+
+// A sequence is an empty table with one serial column, which has this annotation.
+struct SequenceOptions {
+  static constexpr bool kIsExtensible = true;
+  std::int64_t start = 1;
+  std::int64_t increment = 1;
+};
+
+// Throws 42809 if `table` is not a sequence.
+inline SequenceOptions get_sequence_options(const TableSchema& table) {
+  const auto options = list_encoded_annotations<SequenceOptions>(table.columns[0], "sequence");
+  if (options.empty()) {
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", table.name);
+  }
+  return options[0];
+}
+
+// Returns true for GENERATED ALWAYS AS IDENTITY.
+inline bool is_always_generated(const ColumnSchema& column) {
+  return !list_annotations(column, "identity").empty();
+}
+
+}  // namespace tessdb::gateway

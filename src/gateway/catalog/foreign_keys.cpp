@@ -1,0 +1,193 @@
+#include "gateway/catalog/foreign_keys.h"
+
+#include <absl/functional/function_ref.h>
+#include <absl/strings/str_replace.h>
+
+#include "gateway/routine/body_builder.h"
+#include "gateway/sql_error.h"
+
+namespace tessdb::gateway {
+namespace {
+
+std::string quote_sql_name(const std::string& name) {
+  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
+
+// Returns the FROM and WHERE clauses for the rows of `table` whose `columns` equal $1, $2 and so
+// on, or else an element of the array $1.
+std::string select_matching_rows(const std::string& table, const std::vector<std::string>& columns,
+                                 bool is_array, std::string_view assignments = "") {
+  std::vector<std::string> conditions;
+  conditions.reserve(columns.size());
+  for (const std::string& name : columns) {
+    conditions.push_back(fmt::format("t.{} = {}(${})", quote_sql_name(name), is_array ? "ANY " : "",
+                                     conditions.size() + 1));
+  }
+  return fmt::format("{} t {} WHERE {}", quote_sql_name(table), assignments,
+                     fmt::join(conditions, " AND "));
+}
+
+std::string raise_violation(const std::string& message) {
+  return fmt::format("RAISE foreign_key_violation USING MESSAGE = {};", quote_sql_string(message));
+}
+
+// A key with a null is not checked.
+RowTrigger make_trigger(const SqlTable& table, const std::vector<std::string>& columns,
+                        absl::FunctionRef<std::string(bool is_array)> make_statement,
+                        const SchemaCache& schema) {
+  RowTrigger trigger{nullptr, table.resolve_columns(columns)};
+  std::vector<std::string> types;
+  for (const std::uint16_t index : trigger.columns) {
+    types.emplace_back(
+        quote_sql_name(std::string(table.columns[index].type.get_info().internal_name)));
+  }
+  const auto make_routine = [&](bool is_array) {
+    return schema.get_internal_routine(
+        fmt::format("CREATE FUNCTION foreign_key({}{}) RETURNS void STRICT LANGUAGE plpgsql AS {}",
+                    fmt::join(types, ", "), is_array ? "[]" : "",
+                    quote_sql_string(fmt::format("BEGIN {} END", make_statement(is_array)))));
+  };
+  trigger.routine = make_routine(false);
+  trigger.array_routine = columns.size() == 1 ? make_routine(true) : nullptr;
+  return trigger;
+}
+
+template <typename Visit>
+void visit_child_keys(const SqlTable& table, const SchemaCache& schema, Visit visit) {
+  for (const std::string& name : table.child_tables) {
+    for (const ForeignKey& key : schema.get_tables().at(name)->foreign_keys) {
+      if (key.parent == table.get_name()) {
+        visit(name, key);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+ForeignKey translate_foreign_key(const ParseNode& constraint,
+                                 const std::vector<std::string>& columns, const SqlTable& child,
+                                 const SchemaCache& schema) {
+  constraint.allow_fields({"contype", "conname", "pktable", "fk_attrs", "pk_attrs", "fk_matchtype",
+                           "fk_upd_action", "fk_del_action", "initially_valid"});
+  const std::string_view action = constraint.get_text("fk_del_action");
+  if (constraint.get_text("fk_matchtype") != "s" || action == "d") {
+    throw_unsupported("a FOREIGN KEY with MATCH FULL or SET DEFAULT");
+  }
+  ForeignKey key{"", columns, get_relation_name(constraint["pktable"]),
+                 constraint.get_names("pk_attrs"),
+                 action == "c"   ? "CASCADE"
+                 : action == "n" ? "SET NULL"
+                                 : ""};
+  const SqlTable& parent =
+      key.parent == child.get_name() ? child : *schema.resolve_table(constraint["pktable"]);
+  const std::vector<std::uint16_t> parent_columns =
+      key.parent_columns.empty() ? parent.get_primary_key_columns()
+                                 : parent.resolve_columns(key.parent_columns);
+  const std::vector<std::uint16_t> child_columns = child.resolve_columns(columns);
+  const auto is_match = [&](const std::vector<std::uint16_t>& key_columns) {
+    return std::ranges::is_permutation(key_columns, parent_columns);
+  };
+  if (child_columns.size() != parent_columns.size() ||
+      parent.columns[parent_columns[0]].name == kRowIdColumn ||
+      (!is_match(parent.definition->key_columns) &&
+       std::ranges::none_of(parent.definition->unique_keys, is_match, &UniqueKey::columns))) {
+    throw SqlError(sqlstate::kInvalidForeignKey,
+                   "there is no unique constraint matching given keys for referenced table \"{}\"",
+                   key.parent);
+  }
+  key.parent_columns.clear();
+  for (const std::uint16_t index : parent_columns) {
+    if (child.columns[child_columns[key.parent_columns.size()]].type.get_category() !=
+        parent.columns[index].type.get_category()) {
+      throw SqlError(sqlstate::kDatatypeMismatch,
+                     "the columns of the foreign key to \"{}\" have incompatible types",
+                     key.parent);
+    }
+    key.parent_columns.push_back(parent.columns[index].name);
+  }
+  return key;
+}
+
+std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const SchemaCache& schema) {
+  std::vector<RowTrigger> triggers;
+  for (const ForeignKey& key : table.foreign_keys) {
+    const std::string message =
+        fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
+                    table.get_real_name(), key.name);
+    const auto make_statement = [&](bool is_array) {
+      return is_array ? fmt::format(
+                            "IF EXISTS (SELECT FROM unnest($1) k (v) LEFT JOIN {0} t ON "
+                            "t.{1} = k.v WHERE t.{1} IS NULL) THEN {2} END IF;",
+                            quote_sql_name(key.parent), quote_sql_name(key.parent_columns[0]),
+                            raise_violation(message))
+                      : fmt::format("IF NOT EXISTS (SELECT FROM {}) THEN {} END IF;",
+                                    select_matching_rows(key.parent, key.parent_columns, false),
+                                    raise_violation(message));
+    };
+    triggers.push_back(make_trigger(table, key.columns, make_statement, schema));
+  }
+  return triggers;
+}
+
+std::vector<RowTrigger> list_delete_triggers(const SqlTable& table, const SchemaCache& schema) {
+  std::vector<RowTrigger> triggers;
+  visit_child_keys(table, schema, [&](const std::string& child, const ForeignKey& key) {
+    std::vector<std::string> assignments;
+    for (const std::string& name : key.columns) {
+      assignments.push_back(quote_sql_name(name) + " = NULL");
+    }
+    const std::string message = fmt::format(
+        R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+        key.parent, key.name, child);
+    const auto make_statement = [&](bool is_array) {
+      return key.delete_action == "CASCADE"
+                 ? fmt::format("DELETE FROM {};",
+                               select_matching_rows(child, key.columns, is_array))
+             : key.delete_action == "SET NULL"
+                 ? fmt::format(
+                       "UPDATE {};",
+                       select_matching_rows(child, key.columns, is_array,
+                                            fmt::format("SET {}", fmt::join(assignments, ", "))))
+                 : fmt::format("IF EXISTS (SELECT FROM {}) THEN {} END IF;",
+                               select_matching_rows(child, key.columns, is_array),
+                               raise_violation(message));
+    };
+    triggers.push_back(make_trigger(table, key.parent_columns, make_statement, schema));
+  });
+  return triggers;
+}
+
+bool is_referenced_column(const SqlTable& table, const std::string& column,
+                          const SchemaCache& schema) {
+  bool is_referenced = false;
+  visit_child_keys(table, schema, [&](const std::string& /*child*/, const ForeignKey& key) {
+    is_referenced |= std::ranges::count(key.parent_columns, column) > 0;
+  });
+  return is_referenced;
+}
+
+void reject_referenced_key(const SqlTable& table, const UniqueKeySchema& key,
+                           const SchemaCache& schema) {
+  visit_child_keys(table, schema, [&](const std::string& child, const ForeignKey& foreign_key) {
+    if (std::ranges::is_permutation(foreign_key.parent_columns, key.columns)) {
+      throw SqlError(sqlstate::kDependentObjectsStillExist,
+                     R"(cannot drop "{}" because a foreign key of "{}" depends on it)", key.name,
+                     child);
+    }
+  });
+}
+
+const std::string* find_other_child(const std::set<std::string>& names, const SchemaCache& schema) {
+  for (const auto& [name, table] : schema.get_tables()) {
+    const auto child = std::ranges::find_if(table->child_tables, [&](const std::string& candidate) {
+      return !names.contains(candidate);
+    });
+    if (names.contains(name) && child != table->child_tables.end()) {
+      return &*child;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace tessdb::gateway

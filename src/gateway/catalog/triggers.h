@@ -1,0 +1,43 @@
+#pragma once
+
+// Row triggers. The catalog stores the CREATE statement of each. Errors throw SqlError.
+
+#include "engine/program/catalog_change.h"
+#include "gateway/catalog/routine.h"
+
+namespace tessdb::gateway {
+
+// The values are those of PostgreSQL's parser.
+enum class TriggerEvent : std::uint8_t { kInsert = 4, kDelete = 8, kUpdate = 16 };
+
+struct Trigger {
+  [[nodiscard]] bool has_event(TriggerEvent event) const {
+    return (statement.get_integer("events") & static_cast<int>(event)) != 0;
+  }
+  [[nodiscard]] bool is_before() const { return static_cast<bool>(statement["timing"]); }
+
+  std::shared_ptr<const ParseTree> tree;
+  ParseNode statement;
+  RoutinePointer routine;
+  // The columns and expressions of a BEFORE trigger that only assigns fields of NEW, and so becomes
+  // part of its statement. Any other trigger is called at the end of the statement.
+  std::optional<std::vector<std::pair<std::uint16_t, std::string>>> assignments{};
+};
+
+Trigger parse_trigger(const std::string& definition, const SqlTablePointer& table,
+                      const SchemaCache& schema);
+
+// `tree` has one CREATE TRIGGER.
+SqlObjectChange translate_trigger_creation(const ParseTree& tree, const SchemaCache& schema);
+// The next three return names in the catalog.
+std::set<std::string> translate_trigger_removal(const ParseNode& statement,
+                                                const SchemaCache& schema);
+std::vector<std::string> list_trigger_names(std::string_view table,
+                                            const SchemaCache::ObjectMap& objects);
+// `routine_name` is one too.
+std::vector<std::string> list_calling_triggers(const std::string& routine_name,
+                                               const SchemaCache& schema);
+// Returns the change that removes the triggers whose tables do not exist.
+ChangeSqlObjects remove_orphaned_triggers(const SchemaCache& schema);
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "gateway/planner/plan.h"
+
+namespace tessdb::gateway {
+
+// What the queries of one statement or subquery share while it is planned. Errors throw SqlError.
+class PlanningState final : public SubqueryPlanner {
+ public:
+  PlanningState(const SchemaCache& schema, TranslationContext& context, AccessPolicy policy,
+                Plan& plan)
+      : schema(schema), context(context), policy(policy), plan(plan) {}
+
+  // Plans the WITH queries of `statement` and then itself. `row_limit` is as for plan_statement.
+  // Output columns of unknown type get `expected_types`.
+  void plan_queries(const ParseNode& statement, std::uint32_t row_limit,
+                    std::vector<SqlType> expected_types = {});
+  // Both return a SqlFunction::kCall with the rows of `select`.
+  ExpressionPointer plan_subquery(const ParseNode& select, const NameScope& outer,
+                                  CallMode mode) override;
+  ExpressionPointer plan_union(const ParseNode& select, const NameScope& outer);
+
+  [[nodiscard]] const SchemaCache& get_schema() const override { return schema; }
+  std::vector<SqlTablePointer>& get_dependencies() override { return dependencies_; }
+  void require_grant(Privilege privilege, const TableReference& table) {
+    plan.required_grants.insert({privilege, std::string(table.table->get_real_name())});
+  }
+  void record_routine_call() override { plan.calls_routines = true; }
+  void record_sequence_use(const SqlTablePointer& sequence) override {
+    dependencies_.push_back(sequence);
+    require_grant(Privilege::kUpdate, {sequence});
+  }
+
+  const SchemaCache& schema;
+  TranslationContext& context;
+  AccessPolicy policy;
+  Plan& plan;
+  // The targets of the writes that AccessPolicy::kRangeWrite would change, as indexes of
+  // plan.tables.
+  std::vector<std::size_t> range_write_targets;
+  // The index of a query, and that of an earlier one whose result it reads.
+  std::vector<std::pair<std::size_t, std::size_t>> query_references;
+  // These are null unless `plan` is that of a subquery.
+  PlanningState* parent = nullptr;
+  OuterScope* outer_scope = nullptr;
+
+ private:
+  void plan_with_queries(const ParseNode& clause);
+  void clear_unused_queries();
+  [[nodiscard]] bool allows_range_writes() const;
+  std::shared_ptr<const Plan> plan_nested(const ParseNode& select, OuterScope& outer,
+                                          std::uint32_t row_limit,
+                                          std::vector<SqlType> expected_types = {});
+
+  std::size_t depth_ = 0;
+  std::vector<SqlTablePointer>
+      dependencies_;  // The tables of `plan` that it does not access itself.
+};
+
+}  // namespace tessdb::gateway

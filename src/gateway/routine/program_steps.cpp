@@ -1,0 +1,78 @@
+#include "gateway/routine/program_steps.h"
+
+namespace tessdb::gateway {
+
+bool ProgramSteps::list_steps(const SingleProgram& program, ExpressionEvaluator& evaluator,
+                              RowView results) {
+  using Kind = SingleProgram::StepSource::Kind;
+  entries_.clear();
+  std::set<const SqlTable*> tables_with_added_entries;
+  for (const SingleProgram::StepSource& source : program.step_sources) {
+    if (evaluator.evaluate_expression(*source.guard, results).get_view() != ValueView(true)) {
+      continue;
+    }
+    if (source.kind != Kind::kStep) {
+      return source.kind == Kind::kReturn;
+    }
+    std::vector<Value> values;
+    values.reserve(source.arguments.size());
+    for (const ExpressionPointer& argument : source.arguments) {
+      values.push_back(evaluator.evaluate_expression(*argument, results));
+    }
+    Step step(*source.plan, source.source, std::move(values));
+    const bool uses_unique_entries =
+        source.plan->access.kind == KeyKind::kUnique || !step.changed_unique_columns.empty();
+    if (source.plan->access.is_unordered || step.updates_unique_columns ||
+        (uses_unique_entries && tables_with_added_entries.contains(step.table.get()))) {
+      return false;
+    }
+    if (step.adds_unique_entries) {
+      tables_with_added_entries.insert(step.table.get());
+    }
+    entries_.push_back({&source, std::move(step)});
+  }
+  return true;
+}
+
+bool ProgramSteps::lock_rows(SqlTransaction& transaction, const TransactionResult& reply) const {
+  bool has_new_lock = false;
+  for (const auto& [source, step] : entries_) {
+    if (!source->locks_rows) {
+      continue;
+    }
+    const TableOperation& plan = *source->plan;
+    const std::vector<std::uint16_t>& key_columns = plan.target.get_definition().key_columns;
+    std::vector<ConflictKey> lock_keys(plan.access.is_in_one_partition() ? 1 : 0, step.lock_key);
+    std::vector<PrimaryKey> keys;
+    if (plan.access.kind == KeyKind::kPrimary) {
+      keys.emplace_back(step.values.begin(), step.values.begin() + std::ssize(key_columns));
+    } else {
+      std::vector<ValueView> row(
+          std::max<std::size_t>(std::ranges::max(plan.result_indexes) + 1,
+                                plan.target.offset + step.table->columns.size()));
+      for (const ResultRow& values : reply[source->operation].get_rows()) {
+        for (std::size_t index = 0; index < plan.result_indexes.size(); ++index) {
+          row[plan.result_indexes[index]] = values[index];
+        }
+        lock_keys.push_back(get_target_row_key(plan, row));
+        PrimaryKey& key = keys.emplace_back();
+        for (const std::uint16_t column_index : key_columns) {
+          key.emplace_back(row[plan.target.offset + column_index]);
+        }
+      }
+    }
+    if (transaction.lock_rows(*step.table, std::move(lock_keys))) {
+      transaction.lease_rows(step.table, std::move(keys));
+      has_new_lock = true;
+    }
+  }
+  return has_new_lock;
+}
+
+void ProgramSteps::add_steps(SqlTransaction& transaction, const TransactionResult& reply) {
+  for (auto& [source, step] : std::exchange(entries_, {})) {
+    transaction.add_executed_step(std::move(step), reply[source->operation]);
+  }
+}
+
+}  // namespace tessdb::gateway

@@ -1,0 +1,118 @@
+#include "transfer/change_pump.h"
+
+#include <atomic>
+#include <csignal>
+#include <future>
+
+#include "common/errors.h"
+#include "common/ids.h"
+#include "engine/program/subscription_table.h"
+
+namespace tessdb::transfer {
+namespace {
+
+std::atomic<bool> has_stop_signal = false;
+
+// A second signal ends the process at once, as when its output blocks.
+void install_stop_handler() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) { has_stop_signal = true; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int number : {SIGINT, SIGTERM}) {
+    sigaction(number, &action, nullptr);
+  }
+}
+
+// Returns the epoch of the partition that has the subscriptions.
+Result<Epoch> fetch_position_epoch(Client& client) {
+  Program program;
+  program.read(kSubscriptionTable, {0, "", 0});
+  const TransactionResult result = client.execute(program);
+  return result.is_ok() ? Result<Epoch>(result.get_epoch()) : result.get_status();
+}
+
+// Returns an epoch that no acknowledged commit exceeds. A snapshot needs every group, and the
+// epochs before an outage can be read without it.
+Result<Epoch> fetch_last_commit_epoch(Client& client) {
+  ScanQuery query;
+  query.program.scan(kSubscriptionTable).skip_unless(false);
+  const Result<Epoch> epoch =
+      client.scan({query}, [](const ScanPage& /*page*/) { return Status(); });
+  return epoch.is_ok() ? epoch : fetch_position_epoch(client);
+}
+
+}  // namespace
+
+Status ChangePump::open(std::optional<Epoch> position, bool follows) {
+  TESSDB_ASSIGN_OR_RETURN(cursor, client_.open_subscription(name_, position));
+  cursor_ = std::move(cursor);
+  position_ = cursor_.get_start_epoch();
+  if (!follows) {
+    TESSDB_ASSIGN_OR_RETURN(epoch, fetch_last_commit_epoch(client_));
+    last_epoch_ = epoch;
+  }
+  acknowledgement_time_ = std::chrono::steady_clock::now();
+  install_stop_handler();
+  return {};
+}
+
+bool ChangePump::is_interrupted() { return has_stop_signal; }
+
+bool ChangePump::is_finished() const {
+  return has_stop_signal || (last_epoch_ && position_ >= *last_epoch_);
+}
+
+Status ChangePump::tolerate_outage(const Status& error) const {
+  using enum ErrorCode;
+  constexpr std::array kOutageCodes{kUnavailable, kDeadlineExceeded, kOutcomeUnknown, kOverloaded,
+                                    kAborted};
+  if (last_epoch_ || std::ranges::count(kOutageCodes, error.get_code()) == 0) {
+    return error;
+  }
+  fmt::print(stderr, "subscription {} waits at epoch {}: {}\n", name_, position_,
+             error.get_message());
+  return {};
+}
+
+Result<std::optional<ChangeBatch>> ChangePump::read_batch() {
+  // After a signal, the callback outlives this call.
+  const auto promise = std::make_shared<std::promise<Result<ChangeBatch>>>();
+  std::future<Result<ChangeBatch>> future = promise->get_future();
+  client_.read_changes_async(
+      cursor_, [promise](Result<ChangeBatch> batch) { promise->set_value(std::move(batch)); });
+  while (future.wait_for(100ms) != std::future_status::ready) {
+    if (has_stop_signal) {
+      return std::optional<ChangeBatch>();
+    }
+  }
+  const Result<ChangeBatch> batch = future.get();
+  if (!batch.is_ok()) {
+    TESSDB_RETURN_IF_ERROR(tolerate_outage(batch.get_status()));
+    return std::optional<ChangeBatch>();
+  }
+  position_ = batch->get_epoch();
+  return std::optional(*batch);
+}
+
+bool ChangePump::is_acknowledgement_due() const {
+  return is_finished() || std::chrono::steady_clock::now() >= acknowledgement_time_ + 1s;
+}
+
+Status ChangePump::acknowledge_batch(const ChangeBatch& batch) {
+  acknowledgement_time_ = std::chrono::steady_clock::now();
+  acknowledged_batch_ = batch;
+  const Status status = client_.acknowledge_changes(batch);
+  return status.is_ok() ? status : tolerate_outage(status);
+}
+
+Status ChangePump::wait_for_durable_position() {
+  if (!acknowledged_batch_) {
+    return {};
+  }
+  // The repetition has an effect only after an outage or a cluster recovery.
+  TESSDB_RETURN_IF_ERROR(client_.acknowledge_changes(*acknowledged_batch_));
+  TESSDB_ASSIGN_OR_RETURN(epoch, fetch_position_epoch(client_));
+  return client_.wait_until_durable(epoch);
+}
+
+}  // namespace tessdb::transfer

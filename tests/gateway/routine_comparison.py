@@ -1,0 +1,82 @@
+"""Compares the calls of functions on the gateway and on PostgreSQL 15."""
+
+import re
+
+import psycopg
+
+from gateway.comparison import describe_result
+
+DEFINITION = re.compile(r"CREATE (?:OR REPLACE )?(FUNCTION|PROCEDURE|TYPE) (\w+)")
+TABLE_OPTIONS = re.compile(r"\s*WITH \((?:partition_key|reference|expiry_column)[^)]*\)")
+Field = psycopg.pq.DiagnosticField
+
+
+def split_script(script):
+    """Return the statements of `script`, each of which starts a line with CREATE or INSERT."""
+    return re.split(r"\n(?=CREATE|INSERT)", re.sub(r"(?m)^--.*\n", "", script).strip())
+
+
+class RoutineComparison:
+    def __init__(self, postgres, gateway):
+        self.connections = (postgres, gateway)
+        self.gateway = gateway
+        self.tables = []
+        self.objects = []
+        self.notices = ([], [])
+        for connection, notices in zip(self.connections, self.notices):
+            connection.add_notice_handler(lambda notice, notices=notices: notices.append(
+                (notice.severity, notice.sqlstate, notice.message_primary)))
+
+    def define(self, script):
+        for sql in split_script(script):
+            self.connections[0].execute(TABLE_OPTIONS.sub("", sql))
+            self.gateway.execute(sql)
+            self.tables += re.findall(r"^CREATE TABLE (\w+)", sql)
+            self.objects += DEFINITION.findall(sql)
+
+    def drop_objects(self):
+        self.gateway.execute("ROLLBACK")
+        for kind, name in reversed(self.objects):
+            try:
+                self.gateway.execute(f"DROP {kind} IF EXISTS {name} CASCADE")
+            except psycopg.errors.AmbiguousFunction:
+                pass  # No other test uses an overloaded name.
+
+    def observe_statement(self, index, sql, parameters=(), is_binary=False):
+        connection = self.connections[index]
+        self.notices[index].clear()
+        result = connection.pgconn.exec_params(
+            sql.encode(), [None if value is None else str(value).encode() for value in parameters],
+            result_format=int(is_binary))
+        observed = describe_result(connection, sql, result)
+        # PostgreSQL gives each composite type an OID of its own.
+        observed["columns"] = [(name, oid if oid < 10000 else 2249)
+                               for name, oid in observed["columns"]]
+        if (observed["sqlstate"] or b" ")[0] in b"PT":
+            observed["error"] = [result.error_field(field) for field in (
+                Field.MESSAGE_PRIMARY, Field.MESSAGE_DETAIL)]
+        observed["notices"] = [] if sql.startswith("DROP") else list(self.notices[index])
+        return observed
+
+    def list_differences(self, statement, is_binary=False):
+        sql, *parameters = [statement] if isinstance(statement, str) else statement
+        expected, actual = (self.observe_statement(index, sql, parameters, is_binary)
+                            for index in (0, 1))
+        return [] if expected == actual else [
+            f"{statement}\n  expected {expected} {self.connections[0].pgconn.error_message}\n"
+            f"  actual   {actual} {self.gateway.pgconn.error_message}"]
+
+    def compare_statements(self, *statements, is_binary=False):
+        differences = [line for statement in statements
+                       for line in self.list_differences(statement, is_binary)]
+        assert not differences, "\n".join(differences)
+
+    def compare_calls(self, *statements):
+        """Run each statement after a savepoint, which interprets it, in a block and alone."""
+        reads = [f"SELECT * FROM {table}" for table in self.tables]
+        self.compare_statements(*[part for statement in statements for part in (
+            "BEGIN", "SAVEPOINT s", statement, *reads, "ROLLBACK",
+            "BEGIN", statement, *reads, "ROLLBACK", statement, *reads)])
+
+    def explain_statement(self, sql):
+        return [line for line, in self.gateway.execute("EXPLAIN " + sql)]

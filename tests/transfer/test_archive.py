@@ -1,0 +1,169 @@
+"""Point-in-time recovery, with the runbook's procedures."""
+
+import signal
+
+import pytest
+
+from harness.bench import BackgroundLoad, load_workload, verify_database
+from harness.cluster import STABLE_VIEW_SETTINGS
+from harness.programs import TESSDB, kill_program, run_program, start_program
+from harness.sql_servers import open_gateway
+from harness.waiting import wait_until
+
+
+@pytest.fixture
+def source(start_cluster):
+    return start_cluster(node_count=2, settings=STABLE_VIEW_SETTINGS)
+
+
+def update_archive(cluster, directory, *arguments):
+    return cluster.run_json_command("archive", directory, "--once", *arguments)
+
+
+def get_restore_error(cluster, *arguments):
+    result = cluster.run_command("restore", *arguments, check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def list_rows(cluster, table):
+    return sorted(cluster.run_command("export", table, "-").stdout.splitlines())
+
+
+def create_numbers(cluster):
+    cluster.run_command("table", "create", "numbers", "--column", "id:int64", "--primary-key", "id")
+
+
+def insert_number(cluster, number):
+    cluster.run_command("import", "numbers", "-", input=f"id\n{number}\n")
+
+
+def test_archive_under_load_restores_any_point_into_another_topology(start_cluster, source,
+                                                                     tmp_path):
+    directory = tmp_path / "archive"
+    load_workload(source, 2000, "charging")
+    load = BackgroundLoad(source, 500, "--workload", "charging", "--warm-up", 0.2)
+    log_path = tmp_path / "archive.log"
+    archiver = start_program(source.make_command("archive", directory), log_path)
+    wait_until(lambda: "archived a backup" in log_path.read_text(), "the first backup")
+    assert "another process" in source.run_command("archive", directory, check=False).stderr
+    kill_program(archiver)
+    update_archive(source, directory)
+    source.wait_for_durable_epochs()
+    # An ordinary backup shows what the data was in its epoch.
+    expected = source.run_json_command("backup", tmp_path / "backup")
+    archiver = start_program(source.make_command("archive", directory), log_path)
+    load.stop()
+    source.kill_nodes(*source.process_ids)
+    source.start_nodes(*source.process_ids)
+    source.wait_until_live()
+    archiver.send_signal(signal.SIGTERM)
+    archiver.wait()
+    assert len(update_archive(source, directory)["ranges"]) == 1
+    run_program([TESSDB, "verify-backup", directory])
+
+    target = start_cluster(node_count=3, replica_count=3, worker_count=2,
+                           settings=STABLE_VIEW_SETTINGS)
+    report = target.run_json_command("restore", directory, "--until", expected["epoch"],
+                                     "--keep-expired")
+    assert report["row_counts"] == expected["row_counts"]
+    verify_database(target)
+    copies = ",".join(f"{table}=saved_{table}" for table in expected["row_counts"])
+    target.run_command("restore", tmp_path / "backup", "--tables", copies, "--keep-expired")
+    for table in expected["row_counts"]:
+        assert list_rows(target, table) == list_rows(target, f"saved_{table}")
+
+
+def test_table_is_repaired_from_a_copy_before_the_wrong_update(source, tmp_path):
+    directory = tmp_path / "archive"
+    update_archive(source, directory)
+    with open_gateway(source) as sql:
+        sql.run_psql("CREATE TABLE owner (id int PRIMARY KEY)", "INSERT INTO owner VALUES (1), (2)",
+                     "CREATE TABLE account (id serial PRIMARY KEY, name text UNIQUE, balance int, "
+                     "owner int REFERENCES owner)",
+                     "INSERT INTO account (name, balance, owner) VALUES ('old', 1, 1)")
+        update_archive(source, directory, "--backup-interval", "1ms")
+        sql.run_psql("ALTER TABLE account ADD COLUMN plan text DEFAULT 'basic'",
+                     "INSERT INTO account (name, balance, owner) VALUES ('new', 2, 2), ('x', 0, 1)",
+                     "DELETE FROM account WHERE name = 'x'",
+                     "UPDATE account SET balance = balance * 10")
+        expected = sql.run_psql("SELECT * FROM account ORDER BY id")
+        time = update_archive(source, directory)["ranges"][0]["last"]["time"]
+        sql.run_psql("UPDATE account SET balance = 0", "DELETE FROM account WHERE name = 'new'")
+        update_archive(source, directory)
+
+        assert "exists" in get_restore_error(source, directory, "--until", time)
+        source.run_command("restore", directory, "--until", time, "--tables", "account=saved")
+        assert sql.run_psql("SELECT * FROM saved ORDER BY id") == expected
+        sql.run_psql("UPDATE account SET balance = "
+                     "(SELECT balance FROM saved WHERE saved.id = account.id)")
+        assert sql.run_psql("SELECT balance FROM account") == "10"
+        # The copy has the sequence, and no foreign key.
+        sql.run_psql("DELETE FROM owner WHERE id = 2", "INSERT INTO saved (name) VALUES ('later')")
+        assert sql.run_psql("SELECT name FROM saved ORDER BY id").split()[-1] == "later"
+
+        sql.run_psql("BEGIN", "TRUNCATE saved", "INSERT INTO saved (name) VALUES ('staged')",
+                     "COMMIT", "DROP TABLE account")
+        update_archive(source, directory)
+        source.run_command("restore", directory, "--until", "latest", "--tables", "saved=last")
+        assert sql.run_psql("SELECT name FROM last") == "staged"
+        assert "does not exist at" in get_restore_error(source, directory, "--until", "latest",
+                                                        "--tables", "account")
+
+
+def test_damaged_archive_restores_what_is_intact(source, tmp_path):
+    directory = tmp_path / "archive"
+    create_numbers(source)
+    update_archive(source, directory)
+    insert_number(source, 1)
+    backups = update_archive(source, directory, "--backup-interval", "1ms")["backups"]
+    insert_number(source, 2)
+    epoch = update_archive(source, directory)["ranges"][0]["last"]["epoch"]
+    insert_number(source, 3)
+    update_archive(source, directory)
+    insert_number(source, 4)
+    update_archive(source, directory)
+    assert "needs --until" in get_restore_error(source, directory)
+    assert "expected an epoch" in get_restore_error(source, directory, "--until", "12:00")
+    for target in ("2001-01-01T00:00:00Z", "2999-01-01T00:00:00Z"):
+        assert "does not have that point" in get_restore_error(source, directory, "--until", target)
+
+    (directory / "index").write_bytes(b"damaged")
+    (directory / f"backup-{backups[1]['epoch']}").unlink()
+    result = source.run_command("restore", directory, "--until", "latest",
+                                "--tables", "numbers=complete")
+    assert "using an earlier backup" in result.stderr
+    assert list_rows(source, "complete") == ["1", "2", "3", "4", "id"]
+
+    segment = max(directory.glob("changes-*"), key=lambda path: int(path.name.split(".")[1]))
+    segment.write_bytes(segment.read_bytes()[:-1])
+    error = get_restore_error(source, directory, "--until", "latest", "--tables", "numbers=copy")
+    assert segment.name in error and "can be restored until" in error
+    problems = run_program([TESSDB, "verify-backup", directory], check=False).stderr
+    assert segment.name in problems and f"backup-{backups[1]['epoch']}" in problems
+    source.run_command("restore", directory, "--until", epoch, "--tables", "numbers=copy")
+    assert list_rows(source, "copy") == ["1", "2", "id"]
+
+
+def test_archive_continues_after_a_gap_and_removes_what_is_past_its_retention(start_cluster, source,
+                                                                              tmp_path):
+    directory = tmp_path / "archive"
+    create_numbers(source)
+    first = update_archive(source, directory)
+    source.run_command("subscription", "drop", first["subscription"])
+    insert_number(source, 1)
+    missing_epoch = source.get_status()["durable_epoch"]
+    ranges = update_archive(source, directory)["ranges"]
+    assert ranges[0] == first["ranges"][0] and len(ranges) == 2
+    assert "does not have that point" in get_restore_error(source, directory,
+                                                           "--until", missing_epoch)
+
+    insert_number(source, 2)
+    last = update_archive(source, directory, "--retention", "1us")
+    assert [backup["epoch"] for backup in last["backups"]] == [ranges[1]["first"]["epoch"]]
+    assert len(list(directory.glob("backup-*"))) == 1
+    source.run_command("restore", directory, "--until", "latest", "--tables", "numbers=copy")
+    assert list_rows(source, "copy") == ["1", "2", "id"]
+
+    other = start_cluster(node_count=2, settings=STABLE_VIEW_SETTINGS)
+    assert "another directory" in other.run_command("archive", directory, check=False).stderr
