@@ -58,6 +58,9 @@ Two nodes at 21,000 tx/s, with 0.4 to 5 GB, one run each unless listed.
 The running percentile probably still held the latencies of the bulk load. With 10 GB, alternating runs gave 2.1 and 2.5 ms in 29
 and 25 s, against 8.6 and 8.0 ms in 14 and 16 s for 0.2.0. That misses 2 ms. A budget near 600 µs is the next thing to measure.
 
+The later goal was 20 s at a p99 of 5 ms. Without a profile, a budget of 2 ms gave 30 and 26 s at 4.4 and 4.9 ms, and one of 3 ms gave 24 and 27 s at 6.6 and 6.7 ms.
+So the default stays. The joiner's page faults and disk are the next suspects.
+
 ## Suspensions
 
 A move now waits for a suspended node, and a learner that stalls commits is only required again after a backoff. The witness

@@ -33,3 +33,8 @@ In the ten-minute run on 24 machines, no node reacted, although two lost 26 to 3
 taken the thresholds from `loop_busy_nanoseconds_total` summed over all threads, which overstates the worker's share. The likely
 cause is that such a worker is busy for less than 90% of the time, because its wake-ups and packets are late too. Next: record the
 worker's own busy time under real steal, and try the delay of its requests as the sign of saturation.
+
+## Workers with spare time
+
+On 24 virtual machines, hosts with 50% steal kept their primaries, because their workers were only 16 to 28% busy. A second rule therefore relates the lost time to the busy time. It has
+only run in unit tests.

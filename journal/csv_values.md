@@ -29,3 +29,18 @@ must tell that guard from a value that starts with an apostrophe.
 Less text is guarded now. A signed number that another operand follows without an operator, as in `+49 151 1234`, is
 no formula in any grammar. That was derived from the grammars and not tried in a spreadsheet, so text with a
 possible function call or external reference is guarded regardless. `+49-151` is a subtraction and stays guarded.
+
+## Spaces
+
+0.4.0 removed the spaces around every unquoted field, so the output of `COPY TO` lost those of `' s3cret'`, and `' '` became null.
+A person's `1, alice` and COPY's `1, alice` are the same bytes.
+
+| Option | Why not, or why |
+|---|---|
+| Always keep them | A file with a space after each comma gets wrong keys |
+| Refuse each such value | COPY's output no longer loads, and it is the more important source |
+| **Keep them unless the header or the line has a space that COPY cannot have written** | Exact for COPY, and for a spreadsheet's cells. A padded file nearly always pads its header. The rest keeps its spaces, with a note |
+
+Two twins were found by reading. COPY's text format with a header passed as CSV with tabs, with `\N` as text; it now has a reader, which
+the gateway shares, and its escapes are refused without `--format`. An unquoted value with a formula guard cannot be the export's, and is kept.
+A quoted one remains ambiguous, so the import counts it and has an option.

@@ -119,3 +119,58 @@ Three alternating runs by the same method, on a quiet host and without an error.
 | Stall of a 300 ms pause | 38, 37, 37 | 44, 41, 43 |
 
 The whole run took 6% more CPU time. `charging` missed 5 ms in two of the three runs.
+
+## 1446a4f and 755f75a
+
+The second commit has orderly exits, synced witness files, the expiry index, the standby's hooks and SQL functions. Three alternating runs on 32 quiet
+cores, with 24 nodes, 2 million subscribers and 250,000 tx/s: `scripts/benchmark.sh --rate 250000 --runs 1 --duration 30`, the same with
+`--workload charging --duration 35`, and `scripts/benchmark_faults.sh --scenario kill_node:1 pause_node:1`. The runs under faults had no error.
+
+| Milliseconds | 1446a4f | 755f75a |
+|---|---|---|
+| Worst p99 of `telco` | 3.17, 2.78, 2.62 | 3.25, 2.59, 2.86 |
+| Worst p99 of `charging` | 4.45, 4.26, 4.38 | 5.86, 3.57, 3.62 |
+| Stall of the leader's kill | 33, 22, 28 | 22, 19, 27 |
+| Stall of its 300 ms pause | 45, 39, 41 | 40, 44, 43 |
+
+The CPU time of the whole run is equal within 1%. One run of `charging` missed 5 ms; its cause was not traced.
+
+## 1446a4f and e908df4b
+
+Three alternating runs by the same method. The faults caused no error, and the CPU time is equal within 1%.
+
+| Milliseconds | 1446a4f | e908df4b |
+|---|---|---|
+| Worst p99 of `telco` | 3.23, 2.93, 3.49 | 3.81, 3.89, 3.28 |
+| Worst p99 of `charging` | 5.47, 5.31, 4.38 | 5.38, 5.22, 5.28 |
+| Stall of a kill | 25, 29, 22 | 30, 29, 23 |
+| Stall of a pause | 42, 48, 39 | 43, 42, 42 |
+
+## 1446a4f and 3ec6951c
+
+The second commit has the merged guard, the client's confirmation, shared connections, the crash mirror and the new admission. Three alternating runs of 30 s, with profile-guided
+builds. The host was busy in the first run of each, far more for the old build: its CPUs waited for 808 and 142 s, and for under 4 s in the other runs. `bench verify` passed after each
+run at a fixed rate, but their error counts were not recorded. The faults caused no error.
+
+| Milliseconds | 1446a4f | 3ec6951c |
+|---|---|---|
+| Worst p99 of `telco` at 250,000 tx/s | 15.0, 3.79, 2.82 | 1.89, 1.33, 1.54 |
+| The same of `charging` | 155, 3.50, 4.54 | 8.10, 2.48, 2.40 |
+| `telco` at 2,400,000 tx/s | 506, 6.18, 6.11 | 8.90, 3.92, 3.42 |
+| `charging` at 650,000 tx/s on 4 nodes of 6 workers | 5,112, 5,112, 5,079 | 4,145, 4,751, 5,014 |
+| Stall of the leader's kill | 31, 26, 30 | 34, 26, 28 |
+| Stall of its 300 ms pause | 46, 46, 46 | 45, 42, 41 |
+
+## With pacing, subscriptions and sliced statements (4658c5f4)
+
+The method of the last section: 32 cores, profile-guided builds, three alternating runs of 30 s. No run had an error or a wrong answer, and `bench verify` passed.
+
+| ms | 1446a4f | 4658c5f4 |
+|---|---|---|
+| Worst p99, `telco` at 250,000 tx/s | 3.41, 4.74, 3.01 | 1.38, 1.39, 1.35 |
+| `charging` at 250,000 | 6.40, 5.47, 5.73 | 2.58, 2.29, 2.30 |
+| `telco` at 2,400,000 | 9.09, 6.69, 6.56 | 5.34, 3.82, 3.79 |
+| Stall of a kill | 22.8, 29.6, 28.7 | 25.0, 25.3, 26.1 |
+| Stall of a pause | 41.1, 47.1, 42.4 | 43.1, 41.7, 42.5 |
+
+The host was busy in the first two runs of 1446a4f and the first of 4658c5f4. Each build had one stall of over 200 ms without a fault or a view change, which was not traced.

@@ -95,3 +95,4 @@ The workers execute about 44,500 instructions for each transaction under callgri
 
 A handoff still logs three records on two replicas each, sends the state over seven links, allocates two transaction objects and one request, and has its own
 acknowledgement. The last costs about 1.5% of the time. Halving the total needs fewer records, such as a prepare that is not logged, and so a new takeover protocol.
+[handoff_minimum.md](handoff_minimum.md) continues from here.

@@ -90,3 +90,47 @@ The first 200,000 seeds had four failures, and later sweeps showed the rest.
   nodes each run took about 30 s, for a reason that was not found.
 - Larger batches were expected to cut the latency. With three generators, `--batch-us 2000` instead of 300
   gave a p50 of 10.5-14.6 instead of 13.1-16.2 ms, but the bare round trip fell as much. The default stayed.
+
+## 48 machines with shared links and the paced guard (1b572117)
+
+The question that one machine cannot answer: on hosts of uneven and changing speed, does a node of 48 complete as much `charging` as a node of 6, and do requests still fail
+below saturation ([STR12](bugs/STR12.md))?
+
+It does not. 48 hosts of 4 cores ran two workers each with TLS, first as eight clusters of 6 and then as one cluster. Sixteen generators offered `charging` on 2.4 million devices with
+`--timeout-ms 1000 --max-send-delay-ms 100 --batch-us 2000`. Each figure is one run of 20 to 30 s; the build had `-O2` and no profile. [The time table](time_breakdown.md) has the method.
+
+| | 8 x 6 nodes | 48 nodes |
+|---|---|---|
+| 2,000 tx/s: p50; bare round trip | 11; 1.7 ms | 22; 1.7 ms |
+| 250,000 tx/s: errors; p50; p99 | 0; 24; 115 ms | 114,961; 90; 1,002 ms |
+| 500,000 tx/s: errors; p50; p99 | 982; 29; 165 ms | 3.3 million; 135; 1,004 ms |
+| Completed of 1,200,000 tx/s | 1,005,000 | 497,000 |
+| ... socket writes for each transaction | 0.41 | 1.9 |
+| ... median host: user; kernel; idle; withheld | 30; 32; 27; 8% | 30; 40; 22; 7% |
+| ... its workers: busy; waiting for a CPU | 78; 26% | 77; 31% |
+
+- **The hosts are bound by packets.** From 250,000 tx/s on, a node of 48 makes about 20,000 socket writes a second, and the kernel and the tunnel take 40% of the host for them.
+  A host that loses half of its CPU time manages 10,000, and its group backs up. Its peer then sends 6,000 status requests a second.
+- At 41 tx/s, a node of 48 still makes 4,300 socket writes a second, and a collector 21,500.
+- **A wrong guess:** the 120 suspensions in three minutes were not the cause. With a suspicion timeout of 200 ms and control timeouts of 1 s, 250,000 tx/s had 246,602 errors.
+
+## With writes paced by the delay of the links (a4f7a569)
+
+The question: does the pacing lift 48 nodes toward the rate of 6 on such hosts, and which budget is best?
+
+It does. This is another set of machines, with the method of the last section. The processes were killed and restarted with each value of `network.congested_flush_rate`, in the order 4,000, 0,
+2,000, 1,000. Each figure is one run, of 25 s at 250,000 tx/s and 15 s at 1,200,000, and the hosts' noise changes between runs.
+
+| Budget | 48 nodes: 0 (off) | 4,000 | 2,000 | 1,000 | 8 x 6 nodes: 0 | 2,000 |
+|---|---|---|---|---|---|---|
+| 250,000 tx/s: errors | 138,027 | 11,995 | 2,019 | 634 | 0 | 0 |
+| ... p50; p99, ms | 108; 1,004 | 65; 199 | 80; 173 | 103; 219 | 18; 73 | 18; 52 |
+| ... socket writes a second, median node | 17,400 | 5,900 | 4,200 | 4,000 | 14,500 | 10,000 |
+| Completed of 1,200,000 tx/s | 439,000 | 592,000 | 1,011,000 | 1,063,000 | 1,002,000 | 1,114,000 |
+| ... socket writes a second | 21,600 | 10,700 | 5,600 | 4,800 | 9,900 | 6,200 |
+| ... bare round trip, p50, ms | 14.2 | 11.8 | 2.5 | 4.2 | 2.7 | 3.9 |
+
+- With 2,000, a node of 48 completes 91% of a node of 6. That overstates the ratio, since the faster small clusters completed all that was offered.
+- **Latency pays for it:** the p99 at 250,000 tx/s is 3.3 times that of 6 nodes, because each hop waits for its paced write. Routing in two levels would need fewer writes without the wait.
+- In the one generator whose intervals were read, all errors of the run with 2,000 fell into one second near its start.
+- A collector still makes 12,000 to 23,000 writes a second.

@@ -6,6 +6,8 @@ it, 365,000 requests ended with an unknown outcome, and a commit took 7.3 s to b
 Figures of real processes are from one 32-core virtual machine and builds with `-O2`, without a profile. Its speed
 varied by 30% within an hour, so a difference of under 10% between single runs is noise.
 
+[overload_feedback.md](overload_feedback.md) has later changes of admission and pacing.
+
 ## The loops
 
 The metrics of that run, in order:

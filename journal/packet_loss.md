@@ -54,3 +54,8 @@ the gain of the rule alone was not measured.
 
 Late replies alone missed 1% loss and blamed busy hosts. Both ends now exchange their retransmission counts from `TCP_INFO`, which
 covers inbound loss, and one split still counts once. See [RES16](bugs/RES16.md) and [DOC7](bugs/DOC7.md).
+
+## Rare retransmissions
+
+On 24 virtual machines with a round trip of 4 ms and much jitter, 0.02% of the segments were retransmitted, probably as tail loss probes. That caused 75 suspensions in five minutes,
+because three events sufficed at any rate. The diagnosis now also needs a share of lost heartbeats, absolute and relative to the other processes.

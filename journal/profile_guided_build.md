@@ -25,7 +25,7 @@ Runs of 60 s on later sources did not confirm this gain ([headline_rate.md](head
 
 `scripts/build.sh` builds twice and runs `telco` and `charging` in between. The training uses the workloads that the
 benchmarks measure, so other workloads gain less. Code that the training does not run, such as recovery and the
-gateway, is optimized as before (`-fprofile-partial-training`).
+gateway, is optimized as before (`-fprofile-partial-training`). It runs on nodes of one worker and [on nodes of two](memory_traffic.md).
 
 | Option | Why not |
 |---|---|

@@ -199,3 +199,13 @@ Each cluster ran on one virtual machine with 8 cores.
 | The same, up to 2 s | 8781fec | 768 | 2: of 36 nodes, not all were live within 30 s. A simulator sweep shared that machine | 0 of 983,322 |
 | `benchmarks.random_faults` | 9dafb9a | 96 | 1: the checker reported P5 for a takeover. The logs show a gap of 1.1 s between the two sides | |
 | The same | 8781fec | 48 | 1: `bench run` read its ledger while a group was offline | |
+
+## Cost of a seed
+
+A seed takes 0.55 to 0.8 CPU-s on a loaded machine. The profile is flat: no function of the project has 2%, and the checks that observe frames have about 2% together. The allocator had 13%, and
+jemalloc took 40 seeds from 793 to 758 ms each.
+
+34,000 consecutive seeds from 2100000000, on six builds from 132e2268 on, had two failures, both of liveness: [MEMB221](bugs/MEMB221.md) and [MEMB223](bugs/MEMB223.md). The last 12,500 ran after those fixes.
+With `--saturate`, 2 of 650 seeds did not become healthy. In one, the consumer of a subscription lagged, which keeps a retiring group. The other is [DOC8](bugs/DOC8.md).
+
+Runs with over 48 nodes skip the check of simultaneous crashes. With a hundredth of its gaps, it passed in five runs of 144 nodes, which took 21 to 114 CPU-s. A sixth had not reached it after 280 s.

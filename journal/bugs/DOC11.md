@@ -1,4 +1,4 @@
-# DOC11: a large UPDATE delays other clients by more than 350 ms (partly fixed)
+# DOC11: a large UPDATE delays other clients by more than 350 ms
 
 - **Found by:** the developers (models), who recorded it in `journal/large_writes.md`.
 - **Symptom:** while an `UPDATE` of three unique columns in 32,000 rows ran and was refused with 54000, another client's
@@ -9,9 +9,8 @@
   If it has fetched up to 4.5 MiB, it then takes all locks in one round. Test: `LargeRequestTest.WriteThatExceedsALimitTakesNoLock`.
 - **Result:** in three alternating pairs of runs on a busy host, the longest insert took 0.76 to 1.12 s instead of 1.75 to 2.1 s. The
   refusal took about 5 s instead of 3.4 s.
-- **Remaining:** each execution with 224,000 accesses took 0.35 to 0.52 s of CPU time there, and blocks its worker. A write that
-  commits also holds its locks during its last executions. `test_inserts_during_update_of_three_unique_columns` in
-  `tests/known_issues/test_statement_limits.py` is still expected to fail.
+- **Second fix:** each execution with 224,000 accesses still blocked its worker for 0.35 to 0.52 s. The statement now runs in
+  [slices](../sliced_transactions.md). Test: `test_inserts_during_update_of_three_unique_columns`.
 - **Rejected:** a refusal from the number of missing entries. A safe lower bound on their size is below the limit for most such
   statements. A broadcast write would hold all locks until its commit. Locks for each table would change the log format, and cost the
   main job a lock for each table of a subscriber.

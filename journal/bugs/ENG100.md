@@ -7,7 +7,7 @@
 - **Fix:** only a write that inserts the row or assigns a unique column counts, in the engine and in the model.
 - **Twin:** a row recorded one operation for all of its unique keys, so a later assignment of another key of that row was reported.
   The overlay now lists the repeated assignments of unique columns, and the model has an operation for each key.
-- **Still open:** with the unique columns after 70 others, a tester (a model) saw the wrong operation for 545 of 1,999 duplicates, and for none in a narrow table.
-  By the code, `get_column_bit` gives all late columns one bit. It has no test, and no fix was attempted.
-- **Cost:** 16 bytes for each such repeated assignment.
-- **Tests:** `UniqueKeyTest.DuplicateIsNotReportedForAnUpsertThatKeepsTheKey` and `DuplicateIsNotReportedForAnAssignmentOfAnotherKey`.
+- **Second twin:** with the unique columns after 70 others, a tester (a model) saw the wrong operation for 545 of 1,999 duplicates, because
+  all late columns share one bit of a column mask. The engine now [compares the values](../interactive_transactions.md#duplicates) instead.
+- **Tests:** `DuplicateTest`, which fails with 0.4.0, `UniqueKeyTest.DuplicateIsNotReportedForAnUpsertThatKeepsTheKey` and
+  `DuplicateIsNotReportedForAnAssignmentOfAnotherKey`.

@@ -6,6 +6,7 @@
   `cluster stop` (MEMB8).
 - **Fix:** the procedures. The arbitrator gets SIGTERM, and its disk is kept until `status` shows that each absent node can take over. Absent nodes rejoin before an upgrade.
 - **No fix in the servers:** in both cases the only copy is gone before a process of this release can act. Erasing the arbitrator during the backfill still loses the log.
+  [witness_files.md](../witness_files.md#no-fix-for-an-erased-arbitrator) has the proof, and the guarantees state it as a limit of P1.
 - **Remainder:** after an upgrade without that step, `status` shows "not known" for the absent node until it runs, because no process knows where its disk ends.
 - **Test:** `test_replacement_of_the_arbitrator_keeps_its_witness_log` follows the new steps. It also passes with the earlier servers.
-- **Test of the limit:** `test_absent_node_can_take_over_after_the_arbitrator_is_erased`, expected to fail.
+- **Test of the limit:** `test_status_shows_that_an_erased_arbitrator_had_the_only_log`.

@@ -7,5 +7,7 @@
 - **Twins:** if a declaration names such a node, its prompt says to keep the disk.
 - **Cost:** none.
 - **Test:** `test_printed_command_omits_the_nodes_of_an_offline_group`.
-- **Remainder:** the tester of the fix (a model) saw `status` still name them after `cluster stop`, with an absent replica and an empty peer in the only online group.
-  The cluster does wait for their watermarks there. `test_printed_command_omits_an_offline_group_after_a_cluster_stop` is expected to fail.
+- **Second fix:** the tester of the fix (a model) saw `status` still name them after `cluster stop`, with an absent replica and an empty peer in the only online group.
+  The cluster did wait for their watermarks, but the declaration of the empty peer alone also ends that wait, with the same result. The advice now never names a sealed group's node.
+- **Its twin:** a running node with an empty disk counted as a remaining replica, so the advice could name the last node that had a group's rows.
+- **Tests:** `test_printed_command_omits_an_offline_group_after_a_cluster_stop` and `test_no_command_gives_up_the_last_disk_of_a_group`.

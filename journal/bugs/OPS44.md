@@ -7,8 +7,6 @@
 - **Fix:** the declaration ends the generation ([MEMB170](MEMB170.md)). A partition that is cut off no longer follows its leader's
   announcements, which would have hidden the discarded epochs.
 - **Failed attempt:** a range of discarded epochs within the generation, which avoided the reload. It caused MEMB170.
-- **Unavoidable:** the epoch in which the rack was cut off stays `durable`. Run 1: the other side was destroyed at that moment,
-  and the epoch has acknowledged commits, which P1 keeps. Run 2: it went on to commit in the same epoch. The rack sees the same.
-  A query of the transaction ID is exact in both.
-- **Test:** `test_declaration_that_continues_from_memory`, with the leader on either side. `test_durable_epochs_have_no_missing_rows`
-  shows the unavoidable part, and is expected to fail.
+- **Remainder in 0.4.0:** the epochs in which the rack was cut off stayed `durable`, although the other side may have gone on to commit in them.
+- **Fix of the remainder:** they are `unknown` ([epoch statuses after a fork](../history_forks.md)).
+- **Tests:** `test_declaration_that_continues_from_memory`, with the leader on either side, `test_epoch_statuses_and_outcomes_agree_with_the_rows` and `ForkScenarioTest`.

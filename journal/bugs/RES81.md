@@ -10,8 +10,9 @@
   where `test_large_requests.py` allows 256.
 - **Regression:** the gateway also repeated reads above 32 MiB, and a tester (a model) measured a growth of up to 270 MiB in that test.
   The home now counts the results that it discards, and its error asks for no repetition if they are too large anyway.
-- **Remaining:** larger reads, and writes and ranges above 18 MiB. 24 partitions of 18 MiB exceed a frame, a log record and a node's reserve.
+- **Second fix:** a SQL write beyond the limit runs in [slices](../sliced_transactions.md), whose results have no such limit.
+- **Remaining:** larger reads, and ranges and the library's writes above 18 MiB. 24 partitions of 18 MiB exceed a frame, a log record and a node's reserve.
   They need results that stream from the participants to the client, and that a write retains there.
 - **Cost:** a gateway sends such a read twice.
-- **Tests:** `test_results_below_the_limit_in_each_partition`, which fails without the fix.
-  `test_write_results_below_the_limit_in_each_partition` is expected to fail.
+- **Tests:** `test_results_below_the_limit_in_each_partition`, and its twin for writes fail without the fixes.
+  `test_range_results_below_the_limit_in_each_partition` is expected to fail.
