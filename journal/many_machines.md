@@ -134,3 +134,11 @@ It does. This is another set of machines, with the method of the last section. T
 - **Latency pays for it:** the p99 at 250,000 tx/s is 3.3 times that of 6 nodes, because each hop waits for its paced write. Routing in two levels would need fewer writes without the wait.
 - In the one generator whose intervals were read, all errors of the run with 2,000 fell into one second near its start.
 - A collector still makes 12,000 to 23,000 writes a second.
+
+## 100 million devices, and 96 nodes
+
+Two questions that one machine cannot answer, since one copy of the data is larger than its memory:
+
+1. Do 48 machines of 8 cores hold 100 million devices at 1,000,000 `charging` tx/s for 10 minutes, through a kill, a pause and a replaced node? How long do the load, a rejoin and a restart
+   of all take? Fewer nodes do not fit: each has a disk of about 24 GB, and needs twice its data plus 2.1 GiB.
+2. At saturation, does a node of 96 complete 80% of what a node of 6 does?
