@@ -11,7 +11,7 @@ TESSDB_NEXT_VERSION = BUILD_DIRECTORY / "tessdb_next_version"
 
 
 def replace_programs(trial: Trial, program: Path, *node_ids: int) -> None:
-    """Restart the processes one at a time with `program`, as docs/upgrades.md describes."""
+    """Restart the processes one at a time with `program`, as docs/manual/upgrades.md describes."""
     cluster = trial.cluster
     for node_id in node_ids:
         trial.record_event("terminate")

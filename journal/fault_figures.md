@@ -77,7 +77,7 @@ scripts/benchmark_faults.sh --scenario NAME --replicas GROUP_SIZE --trials COUNT
 Each figure is the worst of all trials, and every fifth trial targets the leader. A **stall** is the longest
 latency of any request, and a **late** request takes over 5 ms. All ledger checks and `bench verify` passed. No
 request failed or had an unknown outcome, except where the client's side may not serve.
-[benchmarks.md](../docs/benchmarks.md) defines the scenarios.
+[benchmarks.md](../docs/design/benchmarks.md) defines the scenarios.
 
 
 ### Crashes and splits

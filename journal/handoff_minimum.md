@@ -34,7 +34,7 @@ The gains are estimates from those counts.
 
 | Option | Gain | Why not |
 |---|---|---|
-| Db answers the client | One hop, and a third of the packets between groups on 24 x 1 | A result needs the [write guard](../docs/write_guard.md), whose round H runs during the handoff. At Db it would cost a round trip more. The client would have to join Db's reply with a release from H |
+| Db answers the client | One hop, and a third of the packets between groups on 24 x 1 | A result needs the [write guard](../docs/design/write_guard.md), whose round H runs during the handoff. At Db it would cost a round trip more. The client would have to join Db's reply with a release from H |
 | H hands off before its prepare is replicated, or logs none | One hop; 2,500 instructions | A new primary would have to collect the decisions of all partitions before it serves, so each failover would depend on every group |
 | Cumulative acknowledgements | 500 of their 800 instructions, and no packet | A pair of 48 partitions has 3.5 in 10 ms. Waiting that long keeps decisions open across close records, which costs disk bytes |
 | The state in the prepare only | 2 to 3%; about 10% for a state of 1 KB | The prepare could no longer be trimmed, for about 100 more disk bytes. It would make the log independent of the latency, so it is the first candidate if disks limit an overload |

@@ -4,7 +4,7 @@
 
 A model of the packets says that a million `charging` transactions a second need 9 µs of user time in the nodes, and five million
 of `telco` 2.2 µs. The earlier microbenchmark had no handoff, no log and only rows in the cache, and a cluster on a shared machine
-cannot resolve a change of 2%. `transaction_benchmark` ([description](../docs/benchmarks.md#transactions-without-sockets)) runs the real
+cannot resolve a change of 2%. `transaction_benchmark` ([description](../docs/design/benchmarks.md#transactions-without-sockets)) runs the real
 actors, client and drivers on one thread. **The targets are not met:** the changes below gain about 15% for `charging`, and
 at most 10% for `telco`.
 

@@ -12,7 +12,7 @@ That can be a collector, which adds a round trip, or a client that sends to most
 
 ## Designs
 
-Both were built and both are kept: [the manual](../docs/write_guard.md) describes them. The merged guard is b9a68102.
+Both were built and both are kept: [the manual](../docs/design/write_guard.md) describes them. The merged guard is b9a68102.
 
 24 nodes and the generator on 32 cores, 1 million subscribers, builds without a profile. The variants alternated on a running cluster, in three
 passes of **only 3 s each**. The host was noisy: its CPUs waited for 56 and 114 s in the first pass (old and new build), 20 and 49 s in the second, and 5 and 3 s in the third.

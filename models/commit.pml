@@ -1,5 +1,5 @@
 /*
- * Two-phase commit with the home last, and takeover (docs/transactions.md).
+ * Two-phase commit with the home last, and takeover (docs/design/transactions.md).
  *
  * One transaction ID, which the client resends and queries at any time, writes in its home and in
  * one participant. Each partition has the replicas OLD and NEW and may fail over once, with any

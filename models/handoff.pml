@@ -1,6 +1,6 @@
 /*
- * The handoff of a dependent transaction (docs/transactions.md). It extends commit.pml, whose
- * assumptions about replicas and the network it shares.
+ * The handoff of a dependent transaction (docs/design/transactions.md). It extends commit.pml,
+ * whose assumptions about replicas and the network it shares.
  *
  * The home of one transaction ID prepares its own row and the ID, and hands the attempt to the
  * decider. The decider writes its row and logs a decision that carries the home's write and the

@@ -1,5 +1,5 @@
 /*
- * Epoch statuses after a declaration (docs/membership.md).
+ * Epoch statuses after a declaration (docs/design/membership.md).
  *
  * One partition has two writes, and its close records. A split leaves the remaining rack with the
  * primary or the backup. The other side is destroyed at the split, or serves and is then declared

@@ -1,6 +1,6 @@
 #pragma once
 
-// The tessdb client library. docs/client.md is its guide.
+// The tessdb client library. docs/manual/client.md is its guide.
 
 #include <chrono>
 #include <filesystem>

@@ -1,6 +1,6 @@
 #pragma once
 
-// Exceeding one of these limits fails with kLimitExceeded. See docs/limits.md.
+// Exceeding one of these limits fails with kLimitExceeded. See docs/reference/limits.md.
 
 #include <cstddef>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The committed changes of a cluster, as a stream of whole epochs. See docs/subscriptions.md.
+// The committed changes of a cluster, in whole epochs. See docs/manual/subscriptions.md.
 
 #include <functional>
 #include <memory>

@@ -7,7 +7,7 @@
   partitions exceeded the fetch limit.
 - **Cause:** the authority had the lifetime of a host certificate. For the syntax error, read: the lookahead after `NOT` did
   not skip comments.
-- **Fix:** a new authority is valid for 100 years, and `docs/security.md` has the steps that replace an existing one. The syntax
+- **Fix:** a new authority is valid for 100 years, and `docs/manual/security.md` has the steps that replace an existing one. The syntax
   error occurs on c2b5e71, but no longer on 0ee5b11.
 - **Not repeated:** the `COPY` into a table with one row took 3.4 and 4.6 s of its 10 s on four nodes of a busy machine
   (c2b5e71); it has no test, because that margin depends on the machine. The `LIMIT` query on 12,000 rows succeeds.

@@ -5,6 +5,6 @@
 - **Cause:** the file had the tests' `timer_interval` of 1 s. The timer's `DELETE` exceeds the limit of a range write, and locks the
   table for up to 2 s before it fails, three times in each run. The route that deletes batches hardly ran.
 - **Fix:** the file has Kamailio's default of 60 s, and the tests define their own. With 60 s the tester's slowest lookup took 1.2 s,
-  and the backlog was deleted. The wait of up to 2 s for a large request's locks remains ([limits](../../docs/limits.md#large-requests)).
+  and the backlog was deleted. The wait of up to 2 s for a large request's locks remains ([limits](../../docs/reference/limits.md#large-requests)).
 - **Cost:** none.
 - **Test:** `test_kamailio_route_runs_before_the_unbounded_delete`, which fails with the earlier file.

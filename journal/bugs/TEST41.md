@@ -11,5 +11,5 @@
   takes 30% of each core, the test failed in 7 of 14 runs. With this fix and that of TEST40, it failed in 0 of 10, each with
   8 attempts.
 - **Still open:** a read whose request has at most 64 KiB (see TEST43) and that blocks a worker for longer than `link_timeout` is resent and runs several times.
-  `docs/limits.md` advises a higher timeout on slow machines. Joining the copies needs an identity for reads, and was not tried.
+  `docs/reference/limits.md` advises a higher timeout on slow machines. Joining the copies needs an identity for reads, and was not tried.
 - **Test:** that test, unchanged.

@@ -1,4 +1,4 @@
-# Prometheus alert rules for the scrape job "tessdb". docs/runbook.md has a section for each alert.
+# Prometheus alert rules for the scrape job "tessdb". See docs/manual/runbook.md for each alert.
 groups:
   - name: tessdb
     rules:

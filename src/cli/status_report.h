@@ -7,7 +7,7 @@
 
 namespace tessdb {
 
-// Returns the object that docs/commands.md describes for `status --json --metrics`.
+// Returns the object that docs/reference/commands.md describes for `status --json --metrics`.
 nlohmann::ordered_json make_status_report(const ClusterSession& session,
                                           const std::string& config_path,
                                           const ClusterStatus& status);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads and writes cluster.toml. docs/configuration.md describes the format.
+// Reads and writes cluster.toml. docs/reference/configuration.md describes the format.
 
 #include <filesystem>
 #include <span>

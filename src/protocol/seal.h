@@ -1,7 +1,7 @@
 #pragma once
 
-// What a view records about a group that has no running replica. docs/offline_groups.md describes
-// the protocol, and models/offline_group.pml checks it.
+// What a view records about a group that has no running replica. docs/design/offline_groups.md
+// describes the protocol, and models/offline_group.pml checks it.
 
 #include <string>
 #include <vector>

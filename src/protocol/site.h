@@ -1,6 +1,6 @@
 #pragma once
 
-// What a view records about the other site. docs/standby.md describes the protocol, and
+// What a view records about the other site. docs/design/sites.md describes the protocol, and
 // models/standby.pml checks it.
 
 #include <string>

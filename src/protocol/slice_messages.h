@@ -1,8 +1,8 @@
 #pragma once
 
 // The requests of a sliced transaction, which is too large for one request.
-// docs/sliced_transactions.md describes the protocol. They require Role::kGateway, because the
-// client routes the changes of unique keys.
+// docs/design/sliced_transactions.md describes the protocol. They require Role::kGateway, because
+// the client routes the changes of unique keys.
 
 #include "protocol/client_messages.h"
 

@@ -12,7 +12,7 @@ Result<ProtocolVersion> negotiate_version(VersionRange own, VersionRange peer,
   if (!own.contains(version) || !peer.contains(version)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} supports protocol versions {} to {}; expected one of {} to {}. These "
-                      "releases cannot work together; see docs/upgrades.md",
+                      "releases cannot work together; see docs/manual/upgrades.md",
                       peer_name, peer.min, peer.max, own.min, own.max);
   }
   return version;

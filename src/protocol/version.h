@@ -1,7 +1,7 @@
 #pragma once
 
-// One number identifies the messages, records and files of a release. docs/upgrades.md has the
-// rules for a change.
+// One number identifies the messages, records and files of a release. docs/design/file_formats.md
+// has the rules for a change.
 
 #include "common/ids.h"
 #include "tessdb/status.h"

@@ -1,6 +1,7 @@
 #pragma once
 
-// The backup file format, which docs/data_tools.md describes. It is independent of the topology.
+// The backup file format, which docs/design/file_formats.md describes. It is independent of the
+// topology.
 
 #include <functional>
 #include <span>

@@ -12,7 +12,7 @@ struct ChangeJsonOptions {
   bool has_schema_lines = false;  // For kCreateTable and kAlterTable.
 };
 
-// Writes changes to standard output, in the format of docs/subscriptions.md.
+// Writes changes to standard output, in the format of docs/manual/subscriptions.md.
 class ChangeJsonWriter {
  public:
   explicit ChangeJsonWriter(ChangeJsonOptions options) : options_(options) {}

@@ -23,7 +23,7 @@ EXAMPLES = PROJECT_DIRECTORY / "examples/sql"
 
 
 def test_tutorial_gives_the_balances_that_it_states(cluster):
-    tutorial = (PROJECT_DIRECTORY / "docs/tutorial.md").read_text()
+    tutorial = (PROJECT_DIRECTORY / "docs/manual/tutorial.md").read_text()
     statements = "".join(re.findall(r"```sql\n(.*?)```", tutorial, re.DOTALL)).split(";")[:-1]
     with open_gateway(cluster) as gateway:
         assert gateway.run_psql(*statements).endswith("1|50\n2|90")

@@ -1,4 +1,4 @@
-"""`tessdb config`, and the agreement of docs/configuration.md with the program."""
+"""`tessdb config`, and the agreement of docs/reference/configuration.md with the program."""
 
 import os
 import re
@@ -8,7 +8,7 @@ import pytest
 
 from harness.programs import PROJECT_DIRECTORY, TESSDB, run_program
 
-DOCUMENT = (PROJECT_DIRECTORY / "docs/configuration.md").read_text()
+DOCUMENT = (PROJECT_DIRECTORY / "docs/reference/configuration.md").read_text()
 EXAMPLE = re.search("```toml\n(.*?)```", DOCUMENT, re.DOTALL)[1]
 
 
@@ -46,7 +46,7 @@ def test_config_argument_overrides_the_environment(command):
 def test_limits_page_names_every_limit_on_requests_and_connections(tmp_path):
     output = run_with_config(tmp_path, EXAMPLE, "config").stdout
     config = tomllib.loads(re.sub(r"^#(?=\w)", "", output, flags=re.MULTILINE))
-    page = (PROJECT_DIRECTORY / "docs/limits.md").read_text()
+    page = (PROJECT_DIRECTORY / "docs/reference/limits.md").read_text()
     names = [f"{table}.{key}" for table in ("transaction", "network") for key in config[table]
              if re.fullmatch(r"max_\w+(count|s)|\w+_buffer_bytes", key)]
     assert "network.max_client_connections" in names

@@ -97,7 +97,7 @@ def test_rules_pass_their_unit_tests():
 
 def test_rules_use_exported_metrics_and_have_runbook_sections(cluster, free_port):
     rules = RULES_PATH.read_text()
-    documentation = (PROJECT_DIRECTORY / "docs/monitoring.md").read_text()
+    documentation = (PROJECT_DIRECTORY / "docs/manual/monitoring.md").read_text()
     load_workload(cluster, 100)
     run_workload(cluster, 100, 0.1)
     with open_gateway(cluster, arguments=["--metrics-port", free_port]) as gateway:
@@ -108,7 +108,7 @@ def test_rules_use_exported_metrics_and_have_runbook_sections(cluster, free_port
     assert re.search(r"tessdb_gateway_statements_total\S+ 1\n", metrics)
     used_names = set(re.findall(r"tessdb_\w+", rules + documentation))
     assert used_names - set(re.findall(r"tessdb_\w+", metrics)) == set()
-    runbook = (PROJECT_DIRECTORY / "docs/runbook.md").read_text()
+    runbook = (PROJECT_DIRECTORY / "docs/manual/runbook.md").read_text()
     assert re.findall(r"## (Tessdb\w+)", runbook) == re.findall(r"alert: (\w+)", rules)
 
 

@@ -141,7 +141,7 @@ def test_running_client_trusts_a_new_authority(start_cluster):
 
 
 def test_authority_is_replaced_while_the_cluster_serves(start_cluster):
-    """The steps of docs/security.md. The second cluster is only the operator's directory."""
+    """The steps of docs/manual/security.md. The second cluster is only the operator's directory."""
     cluster = start_cluster(node_count=2, settings={"security.tls_on_loopback": True})
     new_directory = start_cluster(initialize=False).directory
     authority_path = cluster.directory / "ca.crt"

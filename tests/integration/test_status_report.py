@@ -1,4 +1,4 @@
-"""`tessdb status --json` has the fields that docs/commands.md lists."""
+"""`tessdb status --json` has the fields that docs/reference/commands.md lists."""
 
 
 def test_json_has_the_witness_log_of_an_absent_node(cluster):

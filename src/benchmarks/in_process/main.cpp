@@ -1,4 +1,4 @@
-// Measures what whole transactions cost without sockets and disks; see docs/benchmarks.md.
+// Measures what whole transactions cost without sockets and disks; see docs/design/benchmarks.md.
 
 #include <spdlog/spdlog.h>
 

@@ -18,8 +18,8 @@ inline double to_milliseconds(Duration duration) {
 
 Json describe_statistics(const Statistics& statistics);
 
-// Returns the object that docs/commands.md describes for `bench run --json`. Its error, unknown and
-// wrong answer counts include the warm-up; its other figures do not.
+// Returns the object that docs/reference/commands.md describes for `bench run --json`. Its error,
+// unknown and wrong answer counts include the warm-up; its other figures do not.
 Json make_report(const LoadOptions& options, const LoadResult& result,
                  std::span<const std::string_view> type_names);
 

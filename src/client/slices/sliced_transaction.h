@@ -6,8 +6,8 @@
 namespace tessdb {
 
 // The client's side of a transaction that is too large for one request
-// (docs/sliced_transactions.md). It locks what it accesses, and sees its own writes. An ordinary
-// write with its owner in the RequestExtension commits it, after `prepare_commit`.
+// (docs/design/sliced_transactions.md). It locks what it accesses, and sees its own writes. An
+// ordinary write with its owner in the RequestExtension commits it, after `prepare_commit`.
 //
 // It runs one call at a time, and after an error only `end`. Only the thread that runs the client's
 // callbacks may use it.

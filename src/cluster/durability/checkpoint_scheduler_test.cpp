@@ -70,7 +70,7 @@ class LogAllowanceTest : public testing::Test, protected DurabilityTestCluster {
     }
     return disk_bytes;
   }
-  // The bound of docs/durability.md, for two partitions.
+  // The bound of docs/design/durability.md, for two partitions.
   [[nodiscard]] std::size_t get_bound() const {
     const DurabilitySettings& settings = simulation.get_config().durability;
     return 2 * ((row_counts_[0] + row_counts_[1]) * kRowBytes + settings.checkpoint_log_bytes +

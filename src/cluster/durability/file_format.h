@@ -1,7 +1,7 @@
 #pragma once
 
-// The names and headers of the durability files. docs/file_formats.md describes them; a change here
-// needs a new kFileFormatVersion.
+// The names and headers of the durability files. docs/design/file_formats.md describes them; a
+// change here needs a new kFileFormatVersion.
 
 #include <optional>
 #include <string>

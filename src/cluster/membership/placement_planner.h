@@ -1,6 +1,6 @@
 #pragma once
 
-// The steps of the view planner that change the topology. docs/placement.md has the rules.
+// The steps of the view planner that change the topology. docs/design/placement.md has the rules.
 
 #include "cluster/membership/view_draft.h"
 

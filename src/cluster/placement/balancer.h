@@ -1,6 +1,6 @@
 #pragma once
 
-// Decides where partitions and their primaries belong. docs/placement.md has the rules.
+// Decides where partitions and their primaries belong. docs/design/placement.md has the rules.
 
 #include <map>
 #include <vector>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The files `standby` and `standby_vote`. docs/file_formats.md describes them.
+// The files `standby` and `standby_vote`. docs/design/file_formats.md describes them.
 
 #include "common/file_system.h"
 #include "protocol/actor.h"

@@ -2,7 +2,7 @@
 
 // An encoding of log records as their differences from earlier records of the same type and size.
 // Most transactions repeat one of a few shapes, so it is as compact as LZ4 and several times as
-// fast (journal/log_compression.md). docs/file_formats.md defines it.
+// fast (journal/log_compression.md). docs/design/file_formats.md defines it.
 
 #include "common/buffer.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The messages between the workers that run a multi-partition transaction. Each starts with the
-// partition whose primary handles it. docs/transactions.md describes the protocol.
+// partition whose primary handles it. docs/design/transactions.md describes the protocol.
 
 #include "engine/partition/partition_state.h"
 #include "engine/storage/work_amount.h"

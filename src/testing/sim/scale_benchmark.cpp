@@ -1,5 +1,5 @@
 // Measures the latency, the messages and the stalls of a large cluster in simulated time. See
-// docs/performance_cluster.md.
+// docs/design/benchmarks.md.
 
 #include <CLI/CLI.hpp>
 #include <ctime>

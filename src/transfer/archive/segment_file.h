@@ -1,7 +1,7 @@
 #pragma once
 
 // A segment of an archive has a catalog, and then for each batch its epoch, its write sets and its
-// catalog changes, as in the log. docs/point_in_time_recovery.md describes the blocks.
+// catalog changes, as in the log. docs/design/file_formats.md describes the blocks.
 
 #include "client/stream/batch_contents.h"
 #include "common/file_descriptor.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-// The semantics of docs/data_model.md and docs/indexes.md on ordered maps. It shares no logic with
-// the engine, and supports the types int64, bool and text.
+// The semantics of docs/manual/data_model.md and docs/reference/programs.md on ordered maps. It
+// shares no logic with the engine, and supports the types int64, bool and text.
 
 #include <tessdb/program.h>
 #include <tessdb/schema.h>

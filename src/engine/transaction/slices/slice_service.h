@@ -4,9 +4,9 @@
 
 namespace tessdb {
 
-// The primary's side of sliced transactions (docs/sliced_transactions.md). It logs their slices,
-// votes for their commits, and then applies or discards them. A worker does one slice of such work
-// in each poll.
+// The primary's side of sliced transactions (docs/design/sliced_transactions.md). It logs their
+// slices, votes for their commits, and then applies or discards them. A worker does one slice of
+// such work in each poll.
 class SliceService {
  public:
   explicit SliceService(PrimaryPartition& primary);

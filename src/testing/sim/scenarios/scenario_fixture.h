@@ -1,6 +1,6 @@
 #pragma once
 
-// The fixture of the scripted fault scenarios, which docs/fault_scenarios.md lists.
+// The fixture of the scripted fault scenarios, which docs/design/fault_scenarios.md lists.
 
 #include <gtest/gtest.h>
 
