@@ -9,14 +9,14 @@ namespace tessdb {
 
 // The way to the other end of a channel.
 struct ChannelPath {
-  Endpoint peer;              // The other end of the shared connection.
-  Lane multiplexer_lane = 0;  // Of this process; 0 in a client.
-  Lane remote_lane = 0;
+  Endpoint peer;                           // The other end of the shared connection.
+  ActorIndex multiplexer_actor_index = 0;  // Of this process; 0 in a client.
+  ActorIndex remote_actor_index = 0;
 
   friend bool operator==(const ChannelPath&, const ChannelPath&) = default;
   friend std::size_t hash_value(const ChannelPath& path) {
-    return hash_value(path.peer) ^ std::size_t{path.multiplexer_lane} << 48 ^
-           std::size_t{path.remote_lane} << 24;
+    return hash_value(path.peer) ^ std::size_t{path.multiplexer_actor_index} << 48 ^
+           std::size_t{path.remote_actor_index} << 24;
   }
 };
 

@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
     const std::size_t failure_count = worker.failures.size();
     const std::size_t request_count = worker.requests.size();
     worker.receive_segment(has_flag(0) ? 1 : 2,
-                           {{SegmentKind{step.kind}, !has_flag(1), kControlLane, kFirstWorkerLane,
+                           {{SegmentKind{step.kind}, !has_flag(1), kControlActor, kFirstWorkerActor,
                              step.channel_id, step.offset, step.credit},
                             {step.bytes}});
     worker.channels.set_client_input_paused(has_flag(2));

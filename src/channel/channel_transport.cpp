@@ -9,7 +9,7 @@ namespace tessdb {
 namespace {
 
 // The transport below numbers its own clients from 1.
-constexpr Lane kFirstClientChannelLane = Lane{1} << 31;
+constexpr ActorIndex kFirstClientChannelActor = ActorIndex{1} << 31;
 constexpr Duration kProbeInterval = 200ms;
 constexpr std::size_t kMaxSpareBufferCount = 256;
 constexpr std::size_t kMaxSpareBufferSize = 64 * kKiB;
@@ -21,7 +21,7 @@ ChannelTransport::ChannelTransport(Transport& links, ChannelOptions options,
     : links_(links),
       options_(std::move(options)),
       next_channel_id_(options_.first_channel_id),
-      next_client_lane_(kFirstClientChannelLane),
+      next_client_actor_index_(kFirstClientChannelActor),
       received_frame_count_(
           metrics.get_counter("network_received_frames_total", "Frames received over TCP")),
       segment_count_(metrics.get_counter("channel_segments_total",
@@ -45,14 +45,14 @@ void ChannelTransport::set_topology(const Topology& topology) {
 void ChannelTransport::set_address(NodeId node, const std::string& host, std::uint16_t port) {
   links_.set_address(node, host, port);
   if (!is_client() && node < kFirstSeedNodeId) {
-    links_.send({options_.self.node, select_multiplexer_lane(node, options_.multiplexer_count)},
+    links_.send({options_.self.node, select_multiplexer_actor(node, options_.multiplexer_count)},
                 SharedLinkAddress{node, host, port});
   }
 }
 
 bool ChannelTransport::may_use_channel(Endpoint peer) const {
-  return peer.is_client() ? peer.lane >= kFirstClientChannelLane
-                          : is_worker_lane(peer.lane) && peer.node != options_.self.node;
+  return peer.is_client() ? peer.actor_index >= kFirstClientChannelActor
+                          : is_worker_actor(peer.actor_index) && peer.node != options_.self.node;
 }
 
 bool ChannelTransport::should_open_channel(Endpoint worker) const {
@@ -66,7 +66,7 @@ bool ChannelTransport::should_open_channel(Endpoint worker) const {
   const NodeShape own = get_shape(options_.self.node);
   const std::uint32_t divisor = std::gcd(own.worker_count, remote.worker_count);
   const bool may_replicate = own.worker_count != 0 && own.group == remote.group &&
-                             worker.lane % divisor == options_.self.lane % divisor;
+                             worker.actor_index % divisor == options_.self.actor_index % divisor;
   return !may_replicate;
 }
 
@@ -79,13 +79,13 @@ ChannelTransport::ChannelPointer ChannelTransport::open_channel(Endpoint worker)
   if (!should_open_channel(worker)) {
     return nullptr;
   }
-  const Lane multiplexer_lane =
-      is_client() ? 0 : select_multiplexer_lane(worker.node, options_.multiplexer_count);
-  return std::make_shared<Channel>(
-      Channel{.endpoint = worker,
-              .path = {get_multiplexer_endpoint(worker.node), multiplexer_lane, worker.lane},
-              .id = next_channel_id_++,
-              .is_opener = true});
+  const ActorIndex multiplexer_actor_index =
+      is_client() ? 0 : select_multiplexer_actor(worker.node, options_.multiplexer_count);
+  return std::make_shared<Channel>(Channel{
+      .endpoint = worker,
+      .path = {get_multiplexer_endpoint(worker.node), multiplexer_actor_index, worker.actor_index},
+      .id = next_channel_id_++,
+      .is_opener = true});
 }
 
 // Output.
@@ -165,8 +165,8 @@ void ChannelTransport::flush_channel(const ChannelPointer& channel, Urgency urge
 void ChannelTransport::send_segment(Channel& channel, SegmentKind kind, ByteView bytes,
                                     Urgency urgency) {
   send_on_path(channel.path,
-               {{kind, channel.is_opener, static_cast<std::uint8_t>(options_.self.lane),
-                 static_cast<std::uint8_t>(channel.path.remote_lane), channel.id,
+               {{kind, channel.is_opener, static_cast<std::uint8_t>(options_.self.actor_index),
+                 static_cast<std::uint8_t>(channel.path.remote_actor_index), channel.id,
                  channel.writer.get_offset(), channel.reader.announce_credit()},
                 {bytes}},
                urgency);
@@ -178,7 +178,7 @@ void ChannelTransport::send_on_path(const ChannelPath& path, const ChannelSegmen
   if (is_client()) {
     links_.send(path.peer, segment, urgency);
   } else {
-    links_.send({options_.self.node, path.multiplexer_lane},
+    links_.send({options_.self.node, path.multiplexer_actor_index},
                 OutgoingSegment{path.peer, urgency, segment});
   }
 }
@@ -208,7 +208,7 @@ TimePoint ChannelTransport::probe_blocked_channels(TimePoint now) {
 // Input.
 
 void ChannelTransport::handle_message(const Message& message, TimePoint now) {
-  if (!is_multiplexer_lane(message.sender.lane) || message.sender.is_client()) {
+  if (!is_multiplexer_actor(message.sender.actor_index) || message.sender.is_client()) {
     return actor_->handle_message(message, now);
   }
   if (is_client()) {
@@ -217,19 +217,20 @@ void ChannelTransport::handle_message(const Message& message, TimePoint now) {
     });
     return;
   }
-  const Lane lane = message.sender.lane;
-  dispatch_message<IncomingSegment>(
-      message, [&](const IncomingSegment& incoming) { handle_segment(incoming, lane, now); });
+  const ActorIndex actor_index = message.sender.actor_index;
+  dispatch_message<IncomingSegment>(message, [&](const IncomingSegment& incoming) {
+    handle_segment(incoming, actor_index, now);
+  });
   dispatch_message<SharedLinkFailure>(message, [&](const SharedLinkFailure& report) {
-    fail_shared_link(report.peer, lane, {report.failure, std::string(report.reason)});
+    fail_shared_link(report.peer, actor_index, {report.failure, std::string(report.reason)});
   });
 }
 
-void ChannelTransport::handle_segment(const IncomingSegment& incoming, Lane multiplexer_lane,
-                                      TimePoint now) {
+void ChannelTransport::handle_segment(const IncomingSegment& incoming,
+                                      ActorIndex multiplexer_actor_index, TimePoint now) {
   const auto& [header, payload] = incoming.segment;
-  const ChannelPath path{incoming.peer, multiplexer_lane,
-                         incoming.peer.is_client() ? kControlLane : header.source_lane};
+  const ChannelPath path{incoming.peer, multiplexer_actor_index,
+                         incoming.peer.is_client() ? kControlActor : header.source_actor_index};
   const ChannelPointer channel = find_or_accept_channel(incoming, path);
   if (header.kind >= SegmentKind::kClose) [[unlikely]] {
     if (channel) {
@@ -241,8 +242,8 @@ void ChannelTransport::handle_segment(const IncomingSegment& incoming, Lane mult
   }
   if (!channel) [[unlikely]] {
     return send_on_path(path,
-                        {{SegmentKind::kClose, !header.is_from_opener, header.target_lane,
-                          header.source_lane, header.channel_id},
+                        {{SegmentKind::kClose, !header.is_from_opener, header.target_actor_index,
+                          header.source_actor_index, header.channel_id},
                          {"the peer has closed the channel"}},
                         Urgency::kImmediate);
   }
@@ -271,7 +272,7 @@ ChannelTransport::ChannelPointer ChannelTransport::find_or_accept_channel(
   const ChannelHeader& header = incoming.segment.header;
   if (!header.is_from_opener) {
     ChannelPointer channel =
-        path.peer.is_client() ? nullptr : find_channel({path.peer.node, path.remote_lane});
+        path.peer.is_client() ? nullptr : find_channel({path.peer.node, path.remote_actor_index});
     return channel && channel->id == header.channel_id ? channel : nullptr;
   }
   const auto entry = accepted_channels_.find(path);
@@ -289,13 +290,14 @@ ChannelTransport::ChannelPointer ChannelTransport::find_or_accept_channel(
   if (previous) {
     end_channel(previous, {{LinkFailure::kClosed, "the peer opened a new channel"}});
   }
-  auto channel = std::make_shared<Channel>(Channel{.endpoint = {path.peer.node, path.remote_lane},
-                                                   .path = path,
-                                                   .id = header.channel_id,
-                                                   .role = incoming.role,
-                                                   .user = std::string(incoming.user)});
+  auto channel =
+      std::make_shared<Channel>(Channel{.endpoint = {path.peer.node, path.remote_actor_index},
+                                        .path = path,
+                                        .id = header.channel_id,
+                                        .role = incoming.role,
+                                        .user = std::string(incoming.user)});
   if (path.peer.is_client()) {
-    channel->endpoint.lane = next_client_lane_++ | kFirstClientChannelLane;
+    channel->endpoint.actor_index = next_client_actor_index_++ | kFirstClientChannelActor;
     sending_channels_[channel->endpoint] = channel;
   }
   return accepted_channels_[path] = channel;
@@ -436,7 +438,7 @@ void ChannelTransport::close_link(Endpoint peer) {
     sending_channels_.erase(peer);
     links_.close_link(peer);
   }
-  if (is_client() && is_worker_lane(peer.lane)) {
+  if (is_client() && is_worker_actor(peer.actor_index)) {
     release_shared_link(peer.node);
   }
 }
@@ -461,7 +463,7 @@ bool ChannelTransport::reset_link(Endpoint peer) {
   if (is_client()) {
     close_link(peer);
   } else {
-    links_.send({options_.self.node, channel->path.multiplexer_lane},
+    links_.send({options_.self.node, channel->path.multiplexer_actor_index},
                 SharedLinkReset{channel->path.peer});
   }
   return true;
@@ -469,7 +471,7 @@ bool ChannelTransport::reset_link(Endpoint peer) {
 
 void ChannelTransport::handle_link_failure(Endpoint peer, LinkFailure failure,
                                            std::string_view reason, TimePoint now) {
-  if (is_client() && is_multiplexer_lane(peer.lane)) {
+  if (is_client() && is_multiplexer_actor(peer.actor_index)) {
     return fail_shared_link(peer, 0, {failure, std::string(reason)});
   }
   if (!find_channel(peer)) {
@@ -480,21 +482,21 @@ void ChannelTransport::handle_link_failure(Endpoint peer, LinkFailure failure,
 
 // The channels that a node has opened stay, because only their opener knows whether they have lost
 // anything. But it may be dead, so no incomplete frame is kept for it.
-void ChannelTransport::fail_shared_link(Endpoint peer, Lane multiplexer_lane,
+void ChannelTransport::fail_shared_link(Endpoint peer, ActorIndex multiplexer_actor_index,
                                         const ChannelFailure& failure) {
-  const auto end_accepted_channel = [&](Lane remote_lane) {
-    const auto entry = accepted_channels_.find({peer, multiplexer_lane, remote_lane});
+  const auto end_accepted_channel = [&](ActorIndex remote_actor_index) {
+    const auto entry = accepted_channels_.find({peer, multiplexer_actor_index, remote_actor_index});
     if (entry != accepted_channels_.end() &&
         (peer.is_client() || !entry->second->reader.get_queue().empty())) {
       end_channel(ChannelPointer(entry->second), failure);
     }
   };
   if (peer.is_client()) {
-    return end_accepted_channel(kControlLane);
+    return end_accepted_channel(kControlActor);
   }
-  for (Lane lane = kFirstWorkerLane; lane <= UINT8_MAX; ++lane) {
-    end_accepted_channel(lane);
-    if (const ChannelPointer channel = find_channel({peer.node, lane})) {
+  for (ActorIndex actor_index = kFirstWorkerActor; actor_index <= UINT8_MAX; ++actor_index) {
+    end_accepted_channel(actor_index);
+    if (const ChannelPointer channel = find_channel({peer.node, actor_index})) {
       end_channel(channel, failure);
     }
   }

@@ -10,7 +10,7 @@
 namespace tessdb {
 
 struct ChannelOptions {
-  Endpoint self;                        // A worker, or a client with any lane.
+  Endpoint self;                        // A worker, or a client with any actor index.
   std::uint32_t multiplexer_count = 0;  // Of this process; 0 in a client.
   std::uint32_t first_channel_id = 0;   // It should differ from that of an earlier incarnation.
   NetworkSettings settings;
@@ -77,7 +77,8 @@ class ChannelTransport final : public Transport, public Actor {
   void send_on_path(const ChannelPath& path, const ChannelSegment& segment, Urgency urgency);
   TimePoint probe_blocked_channels(TimePoint now);
 
-  void handle_segment(const IncomingSegment& incoming, Lane multiplexer_lane, TimePoint now);
+  void handle_segment(const IncomingSegment& incoming, ActorIndex multiplexer_actor_index,
+                      TimePoint now);
   // Returns null if the segment belongs to no open channel and opens none.
   ChannelPointer find_or_accept_channel(const IncomingSegment& incoming, const ChannelPath& path);
   void receive_bytes(const ChannelPointer& channel, ByteView bytes, TimePoint now);
@@ -88,7 +89,8 @@ class ChannelTransport final : public Transport, public Actor {
   void serve_ready_channel(const ChannelPointer& channel, TimePoint now);
   void update_credit(const ChannelPointer& channel);
 
-  void fail_shared_link(Endpoint peer, Lane multiplexer_lane, const ChannelFailure& failure);
+  void fail_shared_link(Endpoint peer, ActorIndex multiplexer_actor_index,
+                        const ChannelFailure& failure);
   // Closes this end. A `failure` is reported to the actor, if it sends on the channel.
   // Precondition: `channel` is not an element of a map, from which this erases it.
   void end_channel(const ChannelPointer& channel, std::optional<ChannelFailure> failure);
@@ -113,7 +115,7 @@ class ChannelTransport final : public Transport, public Actor {
   std::vector<ChannelPointer> retained_channels_;     // Delivered messages point into them.
   std::vector<Buffer> spare_buffers_;
   std::uint32_t next_channel_id_;
-  Lane next_client_lane_;
+  ActorIndex next_client_actor_index_;
   bool is_client_input_paused_ = false;
   std::size_t client_read_size_ = 0;  // In this iteration.
   TimePoint probe_time_ = kNever;

@@ -19,11 +19,11 @@ std::string make_frame(std::size_t size, MessageFamily family = MessageFamily::k
 
 class ChannelTransportTest : public testing::Test {
  protected:
-  void send_bytes(Lane connection, const std::string& bytes, std::uint64_t credit = 0) {
+  void send_bytes(ActorIndex connection, const std::string& bytes, std::uint64_t credit = 0) {
     std::uint64_t& offset = offsets_[connection];
     worker_->receive_segment(
         connection,
-        {{SegmentKind::kData, true, kControlLane, kFirstWorkerLane, 1, offset, credit}, {bytes}});
+        {{SegmentKind::kData, true, kControlActor, kFirstWorkerActor, 1, offset, credit}, {bytes}});
     offset += bytes.size();
   }
   void send_reply(std::size_t request_index, std::size_t size) {
@@ -41,7 +41,7 @@ class ChannelTransportTest : public testing::Test {
   }
 
   std::optional<ChannelTestWorker> worker_{std::in_place};
-  std::map<Lane, std::uint64_t> offsets_;
+  std::map<ActorIndex, std::uint64_t> offsets_;
 };
 
 TEST_F(ChannelTransportTest, RequestHasTheRoleAndUserOfItsConnection) {
@@ -147,7 +147,7 @@ TEST_F(ChannelTransportTest, ClientThatGivesNoCreditIsClosedAfterTheSendTimeout)
 TEST_F(ChannelTransportTest, QueuedRequestsPrecedeTheDisconnection) {
   worker_->channels.set_client_input_paused(true);
   send_bytes(1, make_frame(1));
-  worker_->receive_segment(1, {{SegmentKind::kClose, true, kControlLane, kFirstWorkerLane, 1}});
+  worker_->receive_segment(1, {{SegmentKind::kClose, true, kControlActor, kFirstWorkerActor, 1}});
   worker_->run_iteration();
   EXPECT_TRUE(worker_->failures.empty());
   worker_->channels.set_client_input_paused(false);

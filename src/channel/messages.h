@@ -20,8 +20,8 @@ enum class SegmentKind : std::uint8_t {
 struct ChannelHeader {
   SegmentKind kind{};
   bool is_from_opener = false;
-  std::uint8_t source_lane = 0;  // A client has kControlLane.
-  std::uint8_t target_lane = 0;
+  std::uint8_t source_actor_index = 0;  // A client has kControlActor.
+  std::uint8_t target_actor_index = 0;
   std::uint32_t channel_id = 0;  // The opener increments it, and it may wrap around.
   std::uint64_t offset = 0;      // The bytes that the sender has sent before.
   std::uint64_t credit = 0;      // The bytes that the sender has consumed.
@@ -75,11 +75,11 @@ struct SharedLinkAddress {
   std::uint16_t port = 0;
 };
 
-constexpr Endpoint get_multiplexer_endpoint(NodeId node) { return {node, kFirstMultiplexerLane}; }
+constexpr Endpoint get_multiplexer_endpoint(NodeId node) { return {node, kFirstMultiplexerActor}; }
 
-// Returns the lane that owns the connection with `node`.
-constexpr Lane select_multiplexer_lane(NodeId node, std::uint32_t multiplexer_count) {
-  return kFirstMultiplexerLane + node.value % multiplexer_count;
+// Returns the actor that owns the connection with `node`.
+constexpr ActorIndex select_multiplexer_actor(NodeId node, std::uint32_t multiplexer_count) {
+  return kFirstMultiplexerActor + node.value % multiplexer_count;
 }
 
 }  // namespace tessdb

@@ -28,17 +28,18 @@ void Multiplexer::handle_message(const Message& message, TimePoint now) {
 
 void Multiplexer::forward_to_worker(const Message& message, const ChannelSegment& segment) {
   const ChannelHeader& header = segment.header;
-  if (header.target_lane - kFirstWorkerLane < worker_count_) {
+  if (header.target_actor_index - kFirstWorkerActor < worker_count_) {
     transport_.send(
-        {node_, header.target_lane},
+        {node_, header.target_actor_index},
         IncomingSegment{message.sender, message.incarnation, message.role, message.user, segment});
   } else if (header.is_from_opener && header.kind < SegmentKind::kClose) {
     // The sender's view may be older than a restart with fewer workers.
-    const std::string reason = fmt::format("node {} has no lane {}", node_, header.target_lane);
-    transport_.send(message.sender,
-                    ChannelSegment{{SegmentKind::kClose, /*is_from_opener=*/false,
-                                    header.target_lane, header.source_lane, header.channel_id},
-                                   {reason}});
+    const std::string reason =
+        fmt::format("node {} has no actor {}", node_, header.target_actor_index);
+    transport_.send(message.sender, ChannelSegment{{SegmentKind::kClose, /*is_from_opener=*/false,
+                                                    header.target_actor_index,
+                                                    header.source_actor_index, header.channel_id},
+                                                   {reason}});
   }
 }
 

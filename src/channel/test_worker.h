@@ -9,7 +9,7 @@ namespace tessdb {
 
 class ChannelTestWorker final : public Actor, private Transport {
  public:
-  static constexpr Endpoint kSelf{NodeId{1}, kFirstWorkerLane};
+  static constexpr Endpoint kSelf{NodeId{1}, kFirstWorkerActor};
 
   struct Request {
     Endpoint sender;
@@ -24,7 +24,7 @@ class ChannelTestWorker final : public Actor, private Transport {
   }
 
   // Delivers a segment of the client with the number `connection`, as a multiplexer does.
-  void receive_segment(Lane connection, const ChannelSegment& segment) {
+  void receive_segment(ActorIndex connection, const ChannelSegment& segment) {
     const std::string& payload = inputs_.emplace_back(encode_to_string(
         IncomingSegment{{kClientNodeId, connection}, {}, Role::kRead, "reader", segment}));
     channels.handle_message({.sender = get_multiplexer_endpoint(kSelf.node),

@@ -40,13 +40,13 @@ Result<NodeId> choose_receiver(const ClusterStatus& status,
 // The receiver refuses only the processes that answer it, and a split may hide the others from it.
 // A restarted process that it reaches may be declared, because its disk may be an old copy.
 Status check_processes_stopped(ClusterSession& session, const std::vector<NodeId>& nodes,
-                               const DeclarationForecast& forecast) {
+                               const DeclarationEstimate& estimate) {
   const ClusterStatus status = session.fetch_status();
   for (const NodeId node : nodes) {
     const Result<NodeStatus>& reply = status.get_reply(node);
     const std::optional<LinkFailure> failure = session.find_link_failure(node);
-    if (reply.is_ok() ? reply->is_serving || contains_member(forecast.declared, reply->process) ||
-                            !contains_member(forecast.reachable_processes, reply->process)
+    if (reply.is_ok() ? reply->is_serving || contains_member(estimate.declared, reply->process) ||
+                            !contains_member(estimate.reachable_processes, reply->process)
                       : failure == LinkFailure::kRejected || failure == LinkFailure::kOverloaded) {
       return make_error(ErrorCode::kFailedPrecondition, "{} still answers{}; stop it first",
                         get_process_name(node),
@@ -62,14 +62,14 @@ Status attempt_declaration(ClusterSession& session, const ClusterStatus& status,
   const AdminRequest dry_run{.command = DeclareStoppedCommand{nodes, /*is_dry_run=*/true}};
   TESSDB_ASSIGN_OR_RETURN(reply, session.run_request({receiver}, dry_run, timeout));
   TESSDB_RETURN_IF_ERROR(flush_standard_output());
-  const DeclarationForecast forecast = reply.forecast.value_or(DeclarationForecast{});
-  TESSDB_RETURN_IF_ERROR(check_processes_stopped(session, nodes, forecast));
+  const DeclarationEstimate estimate = reply.estimate.value_or(DeclarationEstimate{});
+  TESSDB_RETURN_IF_ERROR(check_processes_stopped(session, nodes, estimate));
   if (!is_confirmed) {
     TESSDB_RETURN_IF_ERROR(ask_for_confirmation());
-    TESSDB_RETURN_IF_ERROR(check_processes_stopped(session, nodes, forecast));
+    TESSDB_RETURN_IF_ERROR(check_processes_stopped(session, nodes, estimate));
   }
   const AdminRequest request{.command = DeclareStoppedCommand{nodes},
-                             .confirmed_forecast = forecast};
+                             .confirmed_estimate = estimate};
   return session.run_request({receiver}, request, timeout).get_status();
 }
 

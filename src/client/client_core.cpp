@@ -147,7 +147,7 @@ void ClientCore::discard_history(std::uint32_t generation) {
 void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                                      TimePoint now) {
   components_->context.now = now;
-  if (peer.lane == kControlLane) {
+  if (peer.actor_index == kControlActor) {
     components_->views.handle_link_failure(peer.node, failure, reason);
     components_->readers.handle_link_failure(peer.node,
                                              make_link_error(failure, std::string(reason)));

@@ -11,7 +11,7 @@ constexpr int kReconnectTimeoutFactor = 3;
 }  // namespace
 
 WorkerLink* Router::find_link(Endpoint endpoint) {
-  const std::size_t worker = endpoint.lane - kFirstWorkerLane;
+  const std::size_t worker = endpoint.actor_index - kFirstWorkerActor;
   return endpoint.node.value < node_links_.size() &&
                  worker < node_links_[endpoint.node.value].size()
              ? node_links_[endpoint.node.value][worker]
@@ -110,7 +110,7 @@ bool Router::is_live(const WorkerLink& link) const {
   const NodeId node = link.endpoint.node;
   const View& view = *views_.get_view();
   return view.topology.is_member(node) && find_member(view.get_group(node).live, node) != nullptr &&
-         link.endpoint.lane - kFirstWorkerLane < view.topology.get_worker_count(node);
+         link.endpoint.actor_index - kFirstWorkerActor < view.topology.get_worker_count(node);
 }
 
 void Router::send_probe(WorkerLink& link) {

@@ -45,7 +45,7 @@ struct DiskSpace {
   std::uint64_t available_bytes = 0;  // For an unprivileged process.
 };
 
-// The flat data directory of one process. Calls block, so only actors on disk lanes make them.
+// The flat data directory of one process. Calls block, so only disk actors make them.
 // Creations, renames and removals are durable after sync_directory. Thread-safe.
 class FileSystem {
  public:

@@ -32,7 +32,7 @@ TEST(BatchBufferPoolTest, BacklogOfAMailboxDoesNotKeepTheUnusedCapacity) {
   for (int count = 0; count < 10'000; ++count) {
     Buffer frames = BatchBufferPool().acquire_buffer(32 * kKiB);
     frames.append("frames");
-    mailbox->post_batch({kFirstWorkerLane, std::move(frames)});
+    mailbox->post_batch({kFirstWorkerActor, std::move(frames)});
   }
   std::vector<Mailbox::Batch> batches;
   mailbox->take_batches(batches);

@@ -57,7 +57,9 @@ std::optional<NodeId> consume_shared_connection_preamble(const FileDescriptor& s
   return load_unaligned<NodeId>(bytes.data() + kSharedConnectionPrefix.size());
 }
 
-Lane get_public_lane(Lane lane) { return is_multiplexer_lane(lane) ? kFirstMultiplexerLane : lane; }
+ActorIndex get_public_actor_index(ActorIndex actor_index) {
+  return is_multiplexer_actor(actor_index) ? kFirstMultiplexerActor : actor_index;
+}
 
 }  // namespace
 
@@ -145,8 +147,8 @@ void Connector::record_handshake_delay(Duration delay) {
 
 Status Connector::open_outgoing_connection(Endpoint peer, Dial& dial) {
   const auto target = addresses_.find(peer.node);
-  if (target == addresses_.end() || peer.lane >= kFirstDiskLane) {
-    return make_error(ErrorCode::kIoError, "lane {} of node {} has no address", peer.lane,
+  if (target == addresses_.end() || peer.actor_index >= kFirstDiskActor) {
+    return make_error(ErrorCode::kIoError, "actor {} of node {} has no address", peer.actor_index,
                       peer.node);
   }
   const auto lookup = resolver_.find_address(target->second.host, context_.now);
@@ -157,7 +159,7 @@ Status Connector::open_outgoing_connection(Endpoint peer, Dial& dial) {
   TESSDB_RETURN_IF_ERROR(lookup->get_status());
   SocketAddress address = address_selectors_[peer].select_address(**lookup);
   address.set_port(target->second.port +
-                   (is_multiplexer_lane(peer.lane) ? kControlLane : peer.lane));
+                   (is_multiplexer_actor(peer.actor_index) ? kControlActor : peer.actor_index));
   Result<FileDescriptor> socket = start_connect(address);
   if (!socket.is_ok()) {
     fail_address(peer, socket.get_status(), Stage::kOpening);
@@ -364,7 +366,7 @@ Status Connector::start_outgoing_handshake(Attempt& attempt) {
                                      ? *site_authenticator_
                                      : *context_.authenticator;
   TESSDB_RETURN_IF_ERROR(finish_connect(connection.get_socket(), attempt.address));
-  if (is_multiplexer_lane(attempt.dialed_peer->lane)) {
+  if (is_multiplexer_actor(attempt.dialed_peer->actor_index)) {
     TESSDB_RETURN_IF_ERROR(
         send_shared_connection_preamble(connection.get_socket(), context_.self.node));
   }
@@ -373,7 +375,7 @@ Status Connector::start_outgoing_handshake(Attempt& attempt) {
     TESSDB_RETURN_IF_ERROR(connection.start_tls(std::move(session)));
   }
   attempt.handshake =
-      initiate_handshake(authenticator, get_public_lane(context_.self.lane),
+      initiate_handshake(authenticator, get_public_actor_index(context_.self.actor_index),
                          node < kFirstSeedNodeId ? attempt.dialed_peer : std::nullopt, ++sequence_,
                          connection.get_send_buffer());
   attempt.deadline = context_.now + context_.settings.handshake_timeout;
@@ -383,8 +385,9 @@ Status Connector::start_outgoing_handshake(Attempt& attempt) {
 
 Status Connector::start_incoming_handshake(Attempt& attempt) {
   const Authenticator& authenticator = *context_.authenticator;
-  attempt.handshake = accept_handshake(authenticator, get_public_lane(context_.self.lane),
-                                       format_host(attempt.address));
+  attempt.handshake =
+      accept_handshake(authenticator, get_public_actor_index(context_.self.actor_index),
+                       format_host(attempt.address));
   TESSDB_ASSIGN_OR_RETURN(is_tls, starts_with_tls_record(attempt.connection->get_socket()));
   if (is_tls) {
     // An overloaded thread would otherwise sign only for peers that have stopped waiting.

@@ -34,7 +34,7 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
                                Poller poller)
     : context_{identity.endpoint,     identity.incarnation, options.settings,
                options.authenticator, std::move(poller),    options.multiplexer_count},
-      mailbox_(options.mailboxes.at(options.lane)),
+      mailbox_(options.mailboxes.at(options.actor_index)),
       congestion_pacer_(options.congestion_pacer),
       links_(context_, pacer_, options.mailboxes),
       idle_strategy_(options.is_worker ? IdleStrategy(options.settings) : IdleStrategy()),
@@ -69,11 +69,11 @@ EpollEventLoop::EpollEventLoop(const EventLoopOptions& options, const SessionIde
 
 Result<std::unique_ptr<EpollEventLoop>> EpollEventLoop::create(EventLoopOptions options) {
   TESSDB_ASSIGN_OR_RETURN(poller, Poller::create());
-  Mailbox& mailbox = *options.mailboxes.at(options.lane);
+  Mailbox& mailbox = *options.mailboxes.at(options.actor_index);
   TESSDB_RETURN_IF_ERROR(
       poller.add_descriptor(mailbox.get_descriptor(), EPOLLIN | EPOLLET, &mailbox));
   std::unique_ptr<EpollEventLoop> loop(new EpollEventLoop(
-      options, options.authenticator->get_identity(options.lane), std::move(poller)));
+      options, options.authenticator->get_identity(options.actor_index), std::move(poller)));
   if (options.listener.is_open()) {
     TESSDB_RETURN_IF_ERROR(
         loop->links_.get_connector().start_listening(std::move(options.listener)));
@@ -121,7 +121,7 @@ void EpollEventLoop::run_iteration(Actor& actor, Duration max_wait) {
   iteration_count_.add();
   if (shared_loops_ != nullptr) {
     using enum SharedLoops::WorkerState;
-    shared_loops_->run_due_loops(context_.self.lane, read_clock(),
+    shared_loops_->run_due_loops(context_.self.actor_index, read_clock(),
                                  idle_strategy_.is_polling() ? kPollsWhenIdle : kSleepsWhenIdle);
   }
   const TimePoint end_time = read_clock();
@@ -162,7 +162,7 @@ bool EpollEventLoop::poll_input() {
 
 void EpollEventLoop::use_idle_time(TimePoint now) {
   if (shared_loops_ != nullptr) {
-    shared_loops_->run_due_loops(context_.self.lane, now, SharedLoops::WorkerState::kIdle);
+    shared_loops_->run_due_loops(context_.self.actor_index, now, SharedLoops::WorkerState::kIdle);
   }
   if (!mailbox_->is_signaled()) {
     sched_yield();  // Any other runnable thread takes precedence over polling.
@@ -174,7 +174,7 @@ void EpollEventLoop::sleep_until_input(Duration timeout) {
   if (mailbox_->is_signaled()) {
     timeout = 0ns;
   } else if (shared_loops_ != nullptr) {
-    shared_loops_->record_sleep(context_.self.lane);
+    shared_loops_->record_sleep(context_.self.actor_index);
   }
   events_ = context_.poller.wait_for_events(timeout);
   if (is_worker_) {
@@ -191,7 +191,7 @@ Connection* EpollEventLoop::find_connection(const epoll_event& event) {
 
 void EpollEventLoop::read_ready_links() {
   // The windows of channels limit the clients of a multiplexer.
-  const bool limits_clients = !is_multiplexer_lane(context_.self.lane);
+  const bool limits_clients = !is_multiplexer_actor(context_.self.actor_index);
   for (const epoll_event& event : events_) {
     Connection* connection = find_connection(event);
     if (connection != nullptr && connection->get_link() != nullptr && event.events != EPOLLOUT) {
@@ -249,8 +249,8 @@ void EpollEventLoop::deliver_local_frames(Actor& actor) {
 Result<std::unique_ptr<EventLoop>> create_client_event_loop(const ClientCredentials& credentials,
                                                             const NetworkSettings& settings) {
   TESSDB_ASSIGN_OR_RETURN(mailbox, Mailbox::create());
-  EventLoopOptions options{kControlLane, settings, std::make_shared<Authenticator>(credentials)};
-  options.mailboxes[kControlLane] = mailbox;
+  EventLoopOptions options{kControlActor, settings, std::make_shared<Authenticator>(credentials)};
+  options.mailboxes[kControlActor] = mailbox;
   TESSDB_ASSIGN_OR_RETURN(loop, EpollEventLoop::create(std::move(options)));
   return std::unique_ptr<EventLoop>(std::move(loop));
 }

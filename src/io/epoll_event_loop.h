@@ -22,17 +22,17 @@ class SharedLoops {
 
   virtual ~SharedLoops() = default;
 
-  virtual void run_due_loops(Lane worker, TimePoint now, WorkerState state) = 0;
+  virtual void run_due_loops(ActorIndex worker, TimePoint now, WorkerState state) = 0;
   // Called before `worker` sleeps.
-  virtual void record_sleep(Lane worker) = 0;
+  virtual void record_sleep(ActorIndex worker) = 0;
 };
 
 struct EventLoopOptions {
-  Lane lane = kControlLane;
+  ActorIndex actor_index = kControlActor;
   NetworkSettings settings;
   std::shared_ptr<Authenticator> authenticator;
-  MailboxMap mailboxes;     // One for each lane of the process, including `lane`.
-  FileDescriptor listener;  // Not open for a client or a disk lane.
+  MailboxMap mailboxes;     // One for each actor of the process, including `actor_index`.
+  FileDescriptor listener;  // Not open for a client or a disk actor.
   bool is_worker = false;   // Only workers poll, apply batch_interval and pace their links.
   std::uint32_t multiplexer_count = 0;  // Of the process.
   SharedLoops* shared_loops = nullptr;  // For a worker. They must outlive its iterations.
@@ -119,7 +119,7 @@ class EpollEventLoop final : public EventLoop, private InputSource {
   std::shared_ptr<Mailbox> mailbox_;
   CongestionPacer* congestion_pacer_;
   FlushPacer pacer_{context_.settings,
-                    context_.self.lane == kControlLane ? nullptr : congestion_pacer_};
+                    context_.self.actor_index == kControlActor ? nullptr : congestion_pacer_};
   LinkTable links_;
   ReadScheduler read_scheduler_;
   IdleStrategy idle_strategy_;

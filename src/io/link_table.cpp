@@ -26,7 +26,9 @@ Status make_frame_error(const Frame& frame, Endpoint sender) {
                     describe_process(sender.node), static_cast<unsigned>(frame.type));
 }
 
-bool carries_requests(Lane lane) { return is_worker_lane(lane) || is_multiplexer_lane(lane); }
+bool carries_requests(ActorIndex actor_index) {
+  return is_worker_actor(actor_index) || is_multiplexer_actor(actor_index);
+}
 
 std::size_t count_queued_bytes(const Link& link) {
   return link.connection ? link.connection->get_queued_bytes() : link.pending_frames.size();
@@ -62,8 +64,9 @@ Link& LinkTable::create_link(Endpoint endpoint) {
   Link& link = *(links_[endpoint] = std::make_unique<Link>());
   link.endpoint = endpoint;
   if (endpoint.node == context_.self.node) {
-    TESSDB_CHECK(mailboxes_.contains(endpoint.lane), "this process has no lane {}", endpoint.lane);
-    link.mailbox = mailboxes_[endpoint.lane].get();
+    TESSDB_CHECK(mailboxes_.contains(endpoint.actor_index), "this process has no actor {}",
+                 endpoint.actor_index);
+    link.mailbox = mailboxes_[endpoint.actor_index].get();
   }
   return link;
 }
@@ -89,20 +92,21 @@ Buffer& LinkTable::get_send_buffer(Endpoint receiver, Urgency urgency) {
     defer_flush(*link, std::max(context_.now + context_.settings.deferred_flush_delay,
                                 get_paced_flush_time(*link)));
   } else if (link->mailbox != nullptr && link->pending_frames.size() >= kMaxExtendedBatchSize) {
-    link->mailbox->add_batch({context_.self.lane, std::exchange(link->pending_frames, Buffer())});
+    link->mailbox->add_batch(
+        {context_.self.actor_index, std::exchange(link->pending_frames, Buffer())});
   }
   if (link->connection) {
     return link->connection->get_send_buffer();
   }
   if (link->pending_frames.capacity() == 0 && link->mailbox != nullptr &&
-      carries_requests(receiver.lane)) {
+      carries_requests(receiver.actor_index)) {
     link->pending_frames = batch_buffers_.acquire_buffer(link->last_batch_size);
   }
   return link->pending_frames;
 }
 
 void LinkTable::release_batches(std::vector<Mailbox::Batch>& batches) {
-  if (carries_requests(context_.self.lane)) {
+  if (carries_requests(context_.self.actor_index)) {
     for (Mailbox::Batch& batch : batches) {
       batch_buffers_.release_buffer(std::move(batch.frames));
     }
@@ -136,7 +140,7 @@ void LinkTable::close_link(Endpoint peer) {
   }
   link->is_closed = true;
   if (link->connection) {
-    if (peer.lane == kControlLane && !context_.self.is_client()) {
+    if (peer.actor_index == kControlActor && !context_.self.is_client()) {
       closed_loss_counts_[peer] = count_lost_packets(peer);
     }
     link->connection->close();
@@ -200,7 +204,7 @@ Status LinkTable::check_admission(const AuthenticatedPeer& peer) {
 void LinkTable::handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
                                  std::unique_ptr<Connection> connection, ByteView frames) {
   if (endpoint.is_client()) {
-    endpoint.lane = ++last_client_lane_;
+    endpoint.actor_index = ++last_client_actor_index_;
     client_count_.add();
   }
   Link* link = find_link(endpoint);
@@ -220,12 +224,12 @@ void LinkTable::handle_connected(Endpoint endpoint, AuthenticatedPeer peer,
 }
 
 void LinkTable::hand_over_connection(NodeId initiator, FileDescriptor socket) {
-  if (context_.multiplexer_count == 0 || context_.self.lane != kControlLane) {
+  if (context_.multiplexer_count == 0 || context_.self.actor_index != kControlActor) {
     return;  // The initiator's view may be older than a restart with one worker.
   }
   const NodeId selector = initiator == kClientNodeId ? NodeId{next_client_selector_++} : initiator;
-  Mailbox& mailbox = *mailboxes_.at(select_multiplexer_lane(selector, context_.multiplexer_count));
-  mailbox.add_batch({context_.self.lane, {}, std::move(socket)});
+  Mailbox& mailbox = *mailboxes_.at(select_multiplexer_actor(selector, context_.multiplexer_count));
+  mailbox.add_batch({context_.self.actor_index, {}, std::move(socket)});
   mailbox.wake();
 }
 
@@ -383,7 +387,8 @@ Status LinkTable::start_flush(Link& link) {
   }
   if (link.mailbox != nullptr) {
     link.last_batch_size = link.pending_frames.size();
-    link.mailbox->post_batch({context_.self.lane, std::exchange(link.pending_frames, Buffer())});
+    link.mailbox->post_batch(
+        {context_.self.actor_index, std::exchange(link.pending_frames, Buffer())});
   } else if (!link.pending_frames.empty()) {
     context_.now = read_clock();  // A client may flush long after its last iteration.
     connector_.start_dial(link.endpoint);

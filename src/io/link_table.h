@@ -40,7 +40,7 @@ struct Link {
 // enforces the buffer limits. See Transport for the contract of its methods. Not thread-safe.
 class LinkTable final : private Connector::Observer {
  public:
-  // `context` and `pacer` must outlive the table. `mailboxes` has the lanes of this process.
+  // `context` and `pacer` must outlive the table. `mailboxes` has the actors of this process.
   LinkTable(LoopContext& context, FlushPacer& pacer, MailboxMap mailboxes);
 
   Connector& get_connector() { return connector_; }
@@ -115,7 +115,7 @@ class LinkTable final : private Connector::Observer {
   std::vector<Failure> failures_;
   Buffer discarded_frames_;
   BatchBufferPool batch_buffers_;
-  Lane last_client_lane_ = 0;
+  ActorIndex last_client_actor_index_ = 0;
   std::uint16_t next_client_selector_ = 0;
   std::uint64_t validated_revision_ = 0;
   TimePoint deferred_deadline_ = kNever;

@@ -16,7 +16,7 @@ namespace tessdb {
 class Mailbox {
  public:
   struct Batch {
-    Lane sender;
+    ActorIndex sender;
     Buffer frames;
     FileDescriptor socket;  // If open, an incoming connection that the receiver takes over.
   };
@@ -47,6 +47,6 @@ class Mailbox {
   std::vector<Batch> batches_;
 };
 
-using MailboxMap = std::map<Lane, std::shared_ptr<Mailbox>>;
+using MailboxMap = std::map<ActorIndex, std::shared_ptr<Mailbox>>;
 
 }  // namespace tessdb

@@ -49,7 +49,7 @@ void MultiplexerPool::add_loop(EpollEventLoop& loop) {
   slots_.emplace_back(loop, node_, workers_.size());
 }
 
-bool MultiplexerPool::try_run_loop(Slot& slot, Lane lane) {
+bool MultiplexerPool::try_run_loop(Slot& slot, ActorIndex actor_index) {
   const std::unique_lock lock(slot.mutex, std::try_to_lock);
   if (!lock.owns_lock()) {
     return false;
@@ -57,30 +57,31 @@ bool MultiplexerPool::try_run_loop(Slot& slot, Lane lane) {
   const TimePoint start_time = read_clock();
   slot.loop.run_once(slot.actor, 0ns);
   const TimePoint end_time = read_clock();
-  slot.record_visit(lane, end_time, end_time - start_time);
+  slot.record_visit(actor_index, end_time, end_time - start_time);
   slot.deadline = slot.loop.get_next_deadline();
   return true;
 }
 
-void MultiplexerPool::Slot::record_visit(Lane lane, TimePoint time, Duration run_duration) {
-  last_lane.store(lane, std::memory_order_relaxed);
+void MultiplexerPool::Slot::record_visit(ActorIndex actor_index, TimePoint time,
+                                         Duration run_duration) {
+  last_actor_index.store(actor_index, std::memory_order_relaxed);
   end_time.store(time, std::memory_order_relaxed);
   duration.store(run_duration, std::memory_order_relaxed);
 }
 
-TimePoint MultiplexerPool::Slot::get_due_time(Lane worker, WorkerState state) const {
+TimePoint MultiplexerPool::Slot::get_due_time(ActorIndex worker, WorkerState state) const {
   const int factor = state == WorkerState::kIdle ? 0 : kBusyPauseFactor;
-  const Lane lane = last_lane.load(std::memory_order_relaxed);
+  const ActorIndex actor_index = last_actor_index.load(std::memory_order_relaxed);
   return end_time.load(std::memory_order_relaxed) +
          std::min(duration.load(std::memory_order_relaxed) * factor, kMaxPause) +
-         (lane == worker || lane == kControlLane ? 0ns : kTakeoverDelay);
+         (actor_index == worker || actor_index == kControlActor ? 0ns : kTakeoverDelay);
 }
 
 TimePoint MultiplexerPool::Slot::get_work_time() const {
   return loop.get_mailbox().is_signaled() ? TimePoint::min() : deadline.load();
 }
 
-void MultiplexerPool::run_loop_on_worker(Slot& slot, Lane worker) {
+void MultiplexerPool::run_loop_on_worker(Slot& slot, ActorIndex worker) {
   const bool has_run = try_run_loop(slot, worker);
   if (is_fallback_active_ && (!has_run || slot.deadline.load() < fallback_deadline_.load())) {
     wake();
@@ -88,8 +89,8 @@ void MultiplexerPool::run_loop_on_worker(Slot& slot, Lane worker) {
 }
 
 // A worker locks a loop only for work that is ready, so an idle one that stalls blocks no other.
-void MultiplexerPool::run_due_loops(Lane worker, TimePoint now, WorkerState state) {
-  WorkerRecord& record = workers_[worker - kFirstWorkerLane];
+void MultiplexerPool::run_due_loops(ActorIndex worker, TimePoint now, WorkerState state) {
+  WorkerRecord& record = workers_[worker - kFirstWorkerActor];
   record.poll_time.store(state == WorkerState::kSleepsWhenIdle ? TimePoint::min() : now,
                          std::memory_order_release);
   record.checked_slots.clear();
@@ -119,8 +120,8 @@ void MultiplexerPool::run_due_loops(Lane worker, TimePoint now, WorkerState stat
   }
 }
 
-void MultiplexerPool::record_sleep(Lane worker) {
-  if (workers_[worker - kFirstWorkerLane].poll_time.exchange(TimePoint::min()) !=
+void MultiplexerPool::record_sleep(ActorIndex worker) {
+  if (workers_[worker - kFirstWorkerActor].poll_time.exchange(TimePoint::min()) !=
           TimePoint::min() &&
       !is_fallback_active_ && !has_polling_worker(read_clock())) {
     wake();
@@ -167,7 +168,7 @@ void MultiplexerPool::serve_loops() {
   bool is_contended = false;
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     if (descriptors[index + 1].revents != 0 || now >= slots_[index].get_work_time()) {
-      is_contended |= !try_run_loop(slots_[index], kControlLane);
+      is_contended |= !try_run_loop(slots_[index], kControlActor);
     }
   }
   if (is_contended) {

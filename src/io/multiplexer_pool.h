@@ -24,8 +24,8 @@ class MultiplexerPool final : public SharedLoops {
   // `loop` must outlive the pool.
   void add_loop(EpollEventLoop& loop);
 
-  void run_due_loops(Lane worker, TimePoint now, WorkerState state) override;
-  void record_sleep(Lane worker) override;
+  void run_due_loops(ActorIndex worker, TimePoint now, WorkerState state) override;
+  void record_sleep(ActorIndex worker) override;
 
   // The body of the fallback thread. It returns after `is_stopping` is set and wake is called.
   void run_fallback_thread(const std::atomic<bool>& is_stopping);
@@ -40,9 +40,9 @@ class MultiplexerPool final : public SharedLoops {
     Slot(EpollEventLoop& slot_loop, NodeId node, std::uint32_t worker_count)
         : loop(slot_loop), actor(slot_loop, node, worker_count) {}
 
-    void record_visit(Lane lane, TimePoint time, Duration run_duration);
+    void record_visit(ActorIndex actor_index, TimePoint time, Duration run_duration);
     // Returns when `worker` should next look at the loop.
-    [[nodiscard]] TimePoint get_due_time(Lane worker, WorkerState state) const;
+    [[nodiscard]] TimePoint get_due_time(ActorIndex worker, WorkerState state) const;
     // Returns when the loop has work, apart from the input of its sockets.
     [[nodiscard]] TimePoint get_work_time() const;
 
@@ -50,8 +50,8 @@ class MultiplexerPool final : public SharedLoops {
     Multiplexer actor;
     alignas(kCacheLineSize) std::mutex mutex;  // Guards `loop` and `actor`.
     std::atomic<TimePoint> deadline;
-    // These describe the last visit. The fallback thread has kControlLane.
-    std::atomic<Lane> last_lane = kControlLane;
+    // These describe the last visit. The fallback thread has kControlActor.
+    std::atomic<ActorIndex> last_actor_index = kControlActor;
     std::atomic<TimePoint> end_time;
     std::atomic<Duration> duration;
   };
@@ -68,8 +68,8 @@ class MultiplexerPool final : public SharedLoops {
       : node_(node), workers_(worker_count), event_(std::move(event)) {}
 
   // Returns false if another thread is running the loop.
-  static bool try_run_loop(Slot& slot, Lane lane);
-  void run_loop_on_worker(Slot& slot, Lane worker);
+  static bool try_run_loop(Slot& slot, ActorIndex actor_index);
+  void run_loop_on_worker(Slot& slot, ActorIndex worker);
   [[nodiscard]] bool has_polling_worker(TimePoint now) const;
   // Waits for input or a timer of any loop, and runs the loops that have one.
   void serve_loops();

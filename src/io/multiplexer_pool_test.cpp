@@ -33,22 +33,23 @@ class MultiplexerPoolTest : public NetworkTest, public testing::WithParamInterfa
   MultiplexerPoolTest() {
     config.network.busy_poll_duration = GetParam() * 1us;
     const auto authenticator = create_authenticator(kFirst.node);
-    MailboxMap mailboxes{{kControlLane, *Mailbox::create()}};
+    MailboxMap mailboxes{{kControlActor, *Mailbox::create()}};
     for (std::uint32_t index = 0; index < kWorkerCount; ++index) {
-      mailboxes[kFirstWorkerLane + index] = *Mailbox::create();
-      mailboxes[kFirstMultiplexerLane + index] = *Mailbox::create();
+      mailboxes[kFirstWorkerActor + index] = *Mailbox::create();
+      mailboxes[kFirstMultiplexerActor + index] = *Mailbox::create();
     }
-    for (const auto& [lane, mailbox] : mailboxes) {
-      loops_[lane] = *EpollEventLoop::create(
-          {lane, config.network, authenticator, mailboxes,
-           lane == kControlLane ? *open_listener(get_address(kFirst)) : FileDescriptor(),
-           is_worker_lane(lane), kWorkerCount, is_worker_lane(lane) ? pool_.get() : nullptr});
-      if (is_multiplexer_lane(lane)) {
-        pool_->add_loop(*loops_[lane]);
+    for (const auto& [actor_index, mailbox] : mailboxes) {
+      loops_[actor_index] = *EpollEventLoop::create(
+          {actor_index, config.network, authenticator, mailboxes,
+           actor_index == kControlActor ? *open_listener(get_address(kFirst)) : FileDescriptor(),
+           is_worker_actor(actor_index), kWorkerCount,
+           is_worker_actor(actor_index) ? pool_.get() : nullptr});
+      if (is_multiplexer_actor(actor_index)) {
+        pool_->add_loop(*loops_[actor_index]);
       }
     }
-    for (const auto& [lane, loop] : loops_) {
-      if (!is_multiplexer_lane(lane)) {
+    for (const auto& [actor_index, loop] : loops_) {
+      if (!is_multiplexer_actor(actor_index)) {
         threads_.emplace_back([this, &loop = *loop] {
           EchoActor actor(loop.get_transport(), resumption_);
           while (!is_stopping_) {
@@ -65,7 +66,7 @@ class MultiplexerPoolTest : public NetworkTest, public testing::WithParamInterfa
     }
     is_stopping_ = true;
     pool_->wake();
-    for (const auto& [lane, loop] : loops_) {
+    for (const auto& [actor_index, loop] : loops_) {
       loop->wake();
     }
   }
@@ -91,7 +92,7 @@ class MultiplexerPoolTest : public NetworkTest, public testing::WithParamInterfa
 
   std::latch resumption_{1};
   std::atomic<bool> is_stopping_ = false;
-  std::map<Lane, std::unique_ptr<EpollEventLoop>> loops_;
+  std::map<ActorIndex, std::unique_ptr<EpollEventLoop>> loops_;
   std::unique_ptr<MultiplexerPool> pool_ = *MultiplexerPool::create(kFirst.node, kWorkerCount);
   std::vector<std::jthread> threads_;
 };
@@ -130,7 +131,7 @@ TEST_P(MultiplexerPoolTest, ClientHasOneConnectionForAllWorkers) {
     expect_echo(client, index, "request");
   }
   std::int64_t connection_count = 0;
-  for (const auto& [lane, loop] : loops_) {
+  for (const auto& [actor_index, loop] : loops_) {
     connection_count += loop->get_metrics().get_gauge("client_connections", "").get();
   }
   EXPECT_EQ(connection_count, 1);

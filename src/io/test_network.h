@@ -83,10 +83,10 @@ class NetworkTest : public testing::Test, protected TestCredentials {
   TestProcess& start_node(Endpoint endpoint, const SocketAddress& listen_address) {
     const auto authenticator = create_authenticator(endpoint.node);
     TestProcess& process =
-        add_process(*EpollEventLoop::create({kControlLane,
+        add_process(*EpollEventLoop::create({kControlActor,
                                              config.network,
                                              authenticator,
-                                             {{kControlLane, *Mailbox::create()}},
+                                             {{kControlActor, *Mailbox::create()}},
                                              *open_listener(listen_address)}));
     process.authenticator = authenticator;
     return process;

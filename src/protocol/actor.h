@@ -14,27 +14,27 @@ namespace tessdb {
 
 class FileSystem;
 
-// A lane identifies an actor in its process. The control lane and the workers listen on the
-// process's port plus the lane. Multiplexers own the connections that workers share; other
-// processes address all of them as the first. Disk lanes are reachable only from their own process
+// Identifies an actor in its process. The control actor and the workers listen on the
+// process's port plus the actor. Multiplexers own the connections that workers share; other
+// processes address all of them as the first. Disk actors are reachable only from their own process
 // and may block.
-using Lane = std::uint32_t;
-inline constexpr Lane kControlLane = 0;
-inline constexpr Lane kFirstWorkerLane = 1;
-inline constexpr Lane kFirstMultiplexerLane = 900;
-inline constexpr Lane kFirstDiskLane = 1000;
-inline constexpr Lane kVoterStoreLane = kFirstDiskLane;
-inline constexpr Lane kWitnessStoreLane = kFirstDiskLane + 1;
-inline constexpr Lane kFirstDurabilityLane = kFirstDiskLane + 2;
+using ActorIndex = std::uint32_t;
+inline constexpr ActorIndex kControlActor = 0;
+inline constexpr ActorIndex kFirstWorkerActor = 1;
+inline constexpr ActorIndex kFirstMultiplexerActor = 900;
+inline constexpr ActorIndex kFirstDiskActor = 1000;
+inline constexpr ActorIndex kVoterStoreActor = kFirstDiskActor;
+inline constexpr ActorIndex kWitnessStoreActor = kFirstDiskActor + 1;
+inline constexpr ActorIndex kFirstDurabilityActor = kFirstDiskActor + 2;
 
-constexpr bool is_worker_lane(Lane lane) {
-  return lane >= kFirstWorkerLane && lane < kFirstMultiplexerLane;
+constexpr bool is_worker_actor(ActorIndex actor_index) {
+  return actor_index >= kFirstWorkerActor && actor_index < kFirstMultiplexerActor;
 }
-constexpr bool is_multiplexer_lane(Lane lane) {
-  return lane >= kFirstMultiplexerLane && lane < kFirstDiskLane;
+constexpr bool is_multiplexer_actor(ActorIndex actor_index) {
+  return actor_index >= kFirstMultiplexerActor && actor_index < kFirstDiskActor;
 }
 
-// The node of a client's endpoint. Its lane is a connection number that the receiver never reuses.
+// The node of a client's endpoint. Its index is a connection number that the receiver never reuses.
 inline constexpr NodeId kClientNodeId{0xFFFF};
 
 // A client uses the IDs from this one up to, but excluding, kClientNodeId for seed addresses. A
@@ -44,19 +44,19 @@ inline constexpr NodeId kFirstSeedNodeId{0xF000};
 
 struct Endpoint {
   NodeId node;
-  Lane lane = kControlLane;
+  ActorIndex actor_index = kControlActor;
 
   [[nodiscard]] bool is_client() const { return node == kClientNodeId; }
   [[nodiscard]] bool is_seed() const { return node >= kFirstSeedNodeId && !is_client(); }
   friend constexpr auto operator<=>(const Endpoint&, const Endpoint&) = default;
   friend constexpr std::size_t hash_value(Endpoint endpoint) {
-    return std::size_t{endpoint.node.value} << 32 | endpoint.lane;
+    return std::size_t{endpoint.node.value} << 32 | endpoint.actor_index;
   }
 };
 
-constexpr Endpoint get_control_endpoint(NodeId node) { return {node, kControlLane}; }
+constexpr Endpoint get_control_endpoint(NodeId node) { return {node, kControlActor}; }
 constexpr Endpoint get_worker_endpoint(NodeId node, std::uint32_t worker_index) {
-  return {node, kFirstWorkerLane + worker_index};
+  return {node, kFirstWorkerActor + worker_index};
 }
 
 // Returns the worker that handles `partition` on `node`.
@@ -197,8 +197,9 @@ class ProcessControl {
   [[nodiscard]] virtual std::int32_t get_pid() const { return 0; }
   // Returns each metric's sum over all actors of the process.
   [[nodiscard]] virtual std::map<std::string, std::int64_t> collect_metrics() const { return {}; }
-  // Returns std::nullopt if the thread of `lane` is stopped or does not exist.
-  [[nodiscard]] virtual std::optional<ThreadProgress> get_thread_progress(Lane /*lane*/) const {
+  // Returns std::nullopt if the thread of `actor_index` is stopped or does not exist.
+  [[nodiscard]] virtual std::optional<ThreadProgress> get_thread_progress(
+      ActorIndex /*actor_index*/) const {
     return std::nullopt;
   }
   // The result of get_grants changes only when that of get_users_revision does.
@@ -222,7 +223,9 @@ struct ActorContext {
   FileSystem* shared_memory = nullptr;  // See FileSystem::get_shared_memory.
 
   // Precondition: the actor is a worker.
-  [[nodiscard]] std::uint32_t get_worker_index() const { return self.lane - kFirstWorkerLane; }
+  [[nodiscard]] std::uint32_t get_worker_index() const {
+    return self.actor_index - kFirstWorkerActor;
+  }
   // Returns the number of workers of this process.
   [[nodiscard]] std::uint32_t get_worker_count() const {
     return config.topology.get_worker_count(self.node);

@@ -146,7 +146,7 @@ using AdminCommand = std::variant<InitCommand, DrainCommand, StopClusterCommand,
                                   DeclareStoppedCommand, FinalizeCommand, ReconfigureCommand>;
 
 // What a DeclareStoppedCommand would do.
-struct DeclarationForecast {
+struct DeclarationEstimate {
   static constexpr bool kIsExtensible = true;
   std::vector<Member> declared;
   std::string consequences;  // As far as the view shows them.
@@ -164,7 +164,7 @@ struct AdminRequest {
   AdminCommand command;
   std::optional<Duration> timeout{};  // It applies if it is shorter than command_timeout.
   // A declaration fails with kConflict instead of losing more than this result of its dry run says.
-  std::optional<DeclarationForecast> confirmed_forecast{};
+  std::optional<DeclarationEstimate> confirmed_estimate{};
 };
 
 struct AdminReply {
@@ -172,7 +172,7 @@ struct AdminReply {
   std::uint64_t request_id = 0;
   Status status;
   std::string text;                               // For the operator.
-  std::optional<DeclarationForecast> forecast{};  // From the dry run of a declaration.
+  std::optional<DeclarationEstimate> estimate{};  // From the dry run of a declaration.
 };
 
 }  // namespace tessdb

@@ -104,7 +104,7 @@ struct WorkerReport {
   friend bool operator==(const WorkerReport&, const WorkerReport&) = default;
 };
 
-// Witness lane to control, when a value has changed by a sixteenth.
+// Witness actor to control, when a value has changed by a sixteenth.
 struct WitnessSpace {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 42);
   // What the disk has room for. The maximum means that its size is unknown.

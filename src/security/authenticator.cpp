@@ -64,10 +64,10 @@ ScramPassword& Authenticator::get_password() {
   return *password_;
 }
 
-SessionIdentity Authenticator::get_identity(Lane lane) const {
+SessionIdentity Authenticator::get_identity(ActorIndex actor_index) const {
   SessionIdentity identity = identity_;
   identity.cluster_id = cluster_id_;
-  identity.endpoint.lane = lane;
+  identity.endpoint.actor_index = actor_index;
   return identity;
 }
 

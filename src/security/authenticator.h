@@ -43,7 +43,7 @@ class Authenticator {
     return {kClusterKeyUser, cluster_key, ca_file_, tls_policy_};
   }
 
-  [[nodiscard]] SessionIdentity get_identity(Lane lane) const;
+  [[nodiscard]] SessionIdentity get_identity(ActorIndex actor_index) const;
   void set_cluster_id(ClusterId cluster_id);
   // A node accepts no client until this is called. Precondition: this is a node.
   void set_users(UserMap users);

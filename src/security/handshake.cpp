@@ -47,10 +47,10 @@ Result<M> decode_expected(const Frame& frame) {
 
 class InitiatorHandshake final : public Handshake {
  public:
-  InitiatorHandshake(Authenticator& authenticator, Lane lane, std::optional<Endpoint> expected_peer,
-                     std::uint64_t sequence, Buffer& output)
+  InitiatorHandshake(Authenticator& authenticator, ActorIndex actor_index,
+                     std::optional<Endpoint> expected_peer, std::uint64_t sequence, Buffer& output)
       : authenticator_(authenticator),
-        identity_(authenticator.get_identity(lane)),
+        identity_(authenticator.get_identity(actor_index)),
         expected_peer_(expected_peer) {
     append_frame(output, SessionHello{get_supported_versions(), identity_, sequence,
                                       exchange_.get_client_first()});
@@ -76,8 +76,8 @@ class InitiatorHandshake final : public Handshake {
     if (actual != expected) {
       // Not a rejection: the address may be outdated.
       return make_error(ErrorCode::kUnavailable,
-                        "the address belongs to lane {} of {}; expected lane {} of {}", actual.lane,
-                        describe_process(actual.node), expected.lane,
+                        "the address belongs to actor {} of {}; expected actor {} of {}",
+                        actual.actor_index, describe_process(actual.node), expected.actor_index,
                         describe_process(expected.node));
     }
     // Two new processes could not admit each other if this waited for the Welcome. A false claim
@@ -111,8 +111,11 @@ class InitiatorHandshake final : public Handshake {
 
 class AcceptorHandshake final : public Handshake {
  public:
-  AcceptorHandshake(const Authenticator& authenticator, Lane lane, std::string peer_host)
-      : authenticator_(authenticator), lane_(lane), peer_host_(std::move(peer_host)) {}
+  AcceptorHandshake(const Authenticator& authenticator, ActorIndex actor_index,
+                    std::string peer_host)
+      : authenticator_(authenticator),
+        actor_index_(actor_index),
+        peer_host_(std::move(peer_host)) {}
 
   Result<Progress> handle_frame(const Frame& frame, std::uint64_t sequence,
                                 Buffer& output) override {
@@ -126,7 +129,7 @@ class AcceptorHandshake final : public Handshake {
     TESSDB_ASSIGN_OR_RETURN(version,
                             negotiate_version(get_accepted_versions(initiator), hello.versions,
                                               describe_process(initiator.node)));
-    const SessionIdentity identity = authenticator_.get_identity(lane_);
+    const SessionIdentity identity = authenticator_.get_identity(actor_index_);
     peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence, version};
     exchange_.emplace(peer_.user.verifiers.front(),
                       ChannelBinding{kBindingType, bind_identities(hello.versions, version,
@@ -165,11 +168,11 @@ class AcceptorHandshake final : public Handshake {
     }
     return make_error(ErrorCode::kUnauthenticated, "{} and {} have different cluster keys",
                       describe_process(peer_.identity.endpoint.node),
-                      describe_process(authenticator_.get_identity(lane_).endpoint.node));
+                      describe_process(authenticator_.get_identity(actor_index_).endpoint.node));
   }
 
   const Authenticator& authenticator_;
-  Lane lane_;
+  ActorIndex actor_index_;
   std::string peer_host_;
   AuthenticatedPeer peer_;
   std::optional<ScramServer> exchange_;
@@ -177,15 +180,16 @@ class AcceptorHandshake final : public Handshake {
 
 }  // namespace
 
-std::unique_ptr<Handshake> initiate_handshake(Authenticator& authenticator, Lane lane,
+std::unique_ptr<Handshake> initiate_handshake(Authenticator& authenticator, ActorIndex actor_index,
                                               std::optional<Endpoint> expected_peer,
                                               std::uint64_t sequence, Buffer& output) {
-  return std::make_unique<InitiatorHandshake>(authenticator, lane, expected_peer, sequence, output);
+  return std::make_unique<InitiatorHandshake>(authenticator, actor_index, expected_peer, sequence,
+                                              output);
 }
 
-std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator, Lane lane,
-                                            std::string peer_host) {
-  return std::make_unique<AcceptorHandshake>(authenticator, lane, std::move(peer_host));
+std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator,
+                                            ActorIndex actor_index, std::string peer_host) {
+  return std::make_unique<AcceptorHandshake>(authenticator, actor_index, std::move(peer_host));
 }
 
 Status decode_rejection(ByteView payload) {

@@ -23,11 +23,11 @@ class Handshake {
 
 // Appends the first frame to `output`. Without an `expected_peer`, any server is accepted.
 // `authenticator` must outlive the result of both functions.
-std::unique_ptr<Handshake> initiate_handshake(Authenticator& authenticator, Lane lane,
+std::unique_ptr<Handshake> initiate_handshake(Authenticator& authenticator, ActorIndex actor_index,
                                               std::optional<Endpoint> expected_peer,
                                               std::uint64_t sequence, Buffer& output);
-std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator, Lane lane,
-                                            std::string peer_host = "");
+std::unique_ptr<Handshake> accept_handshake(const Authenticator& authenticator,
+                                            ActorIndex actor_index, std::string peer_host = "");
 
 // Returns the error in the payload of a SessionRejection, with a printable message.
 Status decode_rejection(ByteView payload);

@@ -20,8 +20,8 @@ class HandshakeTest : public testing::Test, protected TestCredentials {
       const std::function<void(SessionHello&)>& modify_hello = [](auto&) {}) {
     Buffer frame;
     const std::array<std::unique_ptr<Handshake>, 2> sides = {
-        accept_handshake(*server_, kControlLane),
-        initiate_handshake(initiator, kFirstWorkerLane, expected_peer_, 1, frame)};
+        accept_handshake(*server_, kControlActor),
+        initiate_handshake(initiator, kFirstWorkerActor, expected_peer_, 1, frame)};
     SessionHello hello = *decode<SessionHello>(frame.get_view().substr(kFrameHeaderSize));
     modify_hello(hello);
     frame.clear();
@@ -170,7 +170,7 @@ TEST_F(HandshakeTest, ClientRequiresTheFirstClusterIdThatItSaw) {
 TEST_F(HandshakeTest, RejectsUnexpectedNodeAtAnAddress) {
   expected_peer_.node = kArbitratorId;
   EXPECT_EQ(run_handshake(*peer_),
-            "the address belongs to lane 0 of node 1; expected lane 0 of the arbitrator");
+            "the address belongs to actor 0 of node 1; expected actor 0 of the arbitrator");
 }
 
 TEST_F(HandshakeTest, RejectsSecondProcessForANodeId) {

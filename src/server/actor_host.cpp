@@ -20,21 +20,22 @@ std::uint64_t generate_nonzero_random() {
 
 }  // namespace
 
-std::string get_lane_name(Lane lane) {
-  if (lane == kControlLane) {
+std::string get_actor_name(ActorIndex actor_index) {
+  if (actor_index == kControlActor) {
     return "control";
   }
-  if (is_worker_lane(lane)) {
-    return fmt::format("worker-{}", lane - kFirstWorkerLane);
+  if (is_worker_actor(actor_index)) {
+    return fmt::format("worker-{}", actor_index - kFirstWorkerActor);
   }
-  if (is_multiplexer_lane(lane)) {
-    return fmt::format("multiplexer-{}", lane - kFirstMultiplexerLane);
+  if (is_multiplexer_actor(actor_index)) {
+    return fmt::format("multiplexer-{}", actor_index - kFirstMultiplexerActor);
   }
-  if (lane == kWitnessStoreLane) {
+  if (actor_index == kWitnessStoreActor) {
     return "witness-store";
   }
-  return lane == kVoterStoreLane ? "voter-store"
-                                 : fmt::format("disk-{}", lane - kFirstDurabilityLane);
+  return actor_index == kVoterStoreActor
+             ? "voter-store"
+             : fmt::format("disk-{}", actor_index - kFirstDurabilityActor);
 }
 
 Result<SocketAddress> resolve_listen_address(const ClusterConfig& config, NodeId node) {
@@ -56,8 +57,9 @@ ActorHost::~ActorHost() {
 }
 
 void ActorHost::start(const ActorFactory& factory, const std::vector<int>& worker_cpus) {
-  for (const auto& [lane, context] : contexts_) {
-    threads_.push_back(std::async(std::launch::async, &ActorHost::run_lane, this, lane, factory));
+  for (const auto& [actor_index, context] : contexts_) {
+    threads_.push_back(
+        std::async(std::launch::async, &ActorHost::run_actor, this, actor_index, factory));
   }
   if (multiplexers_) {
     threads_.push_back(std::async(std::launch::async, [this, worker_cpus] {
@@ -67,7 +69,7 @@ void ActorHost::start(const ActorFactory& factory, const std::vector<int>& worke
   }
 }
 
-Status ActorHost::listen(std::vector<Lane> lanes, FileSystem* shared_memory) {
+Status ActorHost::listen(std::vector<ActorIndex> actor_indexes, FileSystem* shared_memory) {
   TESSDB_ASSIGN_OR_RETURN(address, resolve_listen_address(config_, node_));
   const bool needs_tls = config_.security.tls.requires_tls(address.is_loopback());
   TESSDB_ASSIGN_OR_RETURN(authenticator,
@@ -75,17 +77,17 @@ Status ActorHost::listen(std::vector<Lane> lanes, FileSystem* shared_memory) {
   authenticator_ = authenticator;
   const std::uint32_t multiplexer_count = count_multiplexers(config_.topology, node_);
   for (std::uint32_t index = 0; index < multiplexer_count; ++index) {
-    lanes.push_back(kFirstMultiplexerLane + index);
+    actor_indexes.push_back(kFirstMultiplexerActor + index);
   }
   if (multiplexer_count > 0) {
     TESSDB_ASSIGN_OR_RETURN(
         pool, MultiplexerPool::create(node_, config_.topology.get_worker_count(node_)));
     multiplexers_ = std::move(pool);
   }
-  for (const Lane lane : lanes) {
+  for (const ActorIndex actor_index : actor_indexes) {
     TESSDB_ASSIGN_OR_RETURN(mailbox, Mailbox::create());
-    mailboxes_[lane] = mailbox;
-    thread_ids_[lane] = 0;
+    mailboxes_[actor_index] = mailbox;
+    thread_ids_[actor_index] = 0;
   }
   NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
   if (const double cpu_count = apply_cgroup_limits({.cpu_count = HUGE_VAL}, "/").cpu_count;
@@ -96,42 +98,42 @@ Status ActorHost::listen(std::vector<Lane> lanes, FileSystem* shared_memory) {
     settings.busy_poll_duration = 0ns;
   }
   const std::uint16_t port = config_.get_process(node_).port;
-  for (const Lane lane : lanes) {
-    EventLoopOptions options{lane, settings, authenticator_, mailboxes_};
+  for (const ActorIndex actor_index : actor_indexes) {
+    EventLoopOptions options{actor_index, settings, authenticator_, mailboxes_};
     options.multiplexer_count = multiplexer_count;
-    if (is_multiplexer_lane(lane) || lane < kFirstDiskLane) {
+    if (is_multiplexer_actor(actor_index) || actor_index < kFirstDiskActor) {
       options.congestion_pacer = &congestion_pacer_;
     }
-    if (is_multiplexer_lane(lane)) {
+    if (is_multiplexer_actor(actor_index)) {
       // Together they admit as many clients as one worker does.
       for (std::uint32_t* limit : {&options.settings.max_client_connections,
                                    &options.settings.max_unauthenticated_connections}) {
         *limit = (*limit + multiplexer_count - 1) / multiplexer_count;
       }
-    } else if (lane < kFirstDiskLane) {
-      address.set_port(port + lane);
+    } else if (actor_index < kFirstDiskActor) {
+      address.set_port(port + actor_index);
       TESSDB_ASSIGN_OR_RETURN(listener, open_listener(address));
       options.listener = std::move(listener);
-      options.is_worker = lane != kControlLane;
+      options.is_worker = actor_index != kControlActor;
       options.shared_loops = options.is_worker ? multiplexers_.get() : nullptr;
     }
     TESSDB_ASSIGN_OR_RETURN(loop, EpollEventLoop::create(std::move(options)));
     for (const ProcessConfig& process : config_.processes) {
       loop->set_address(process.id, process.host, process.port);
     }
-    if (is_multiplexer_lane(lane)) {
+    if (is_multiplexer_actor(actor_index)) {
       multiplexers_->add_loop(*loop);
     } else {
-      contexts_.emplace(lane, ActorContext{config_,
-                                           {node_, lane},
-                                           incarnation_,
-                                           generate_nonzero_random(),
-                                           loop->get_transport(),
-                                           loop->get_metrics(),
-                                           *this,
-                                           shared_memory});
+      contexts_.emplace(actor_index, ActorContext{config_,
+                                                  {node_, actor_index},
+                                                  incarnation_,
+                                                  generate_nonzero_random(),
+                                                  loop->get_transport(),
+                                                  loop->get_metrics(),
+                                                  *this,
+                                                  shared_memory});
     }
-    loops_[lane] = std::move(loop);
+    loops_[actor_index] = std::move(loop);
   }
   address.set_port(port);
   spdlog::info("listening on {} {} TLS: pid {}, incarnation {:016x}, max_client_connections {}",
@@ -142,16 +144,17 @@ Status ActorHost::listen(std::vector<Lane> lanes, FileSystem* shared_memory) {
 
 // Returns the actor, so that the timeout of stop does not include freeing its memory. An exception
 // must end the process instead of being stored in the future.
-std::unique_ptr<Actor> ActorHost::run_lane(Lane lane, const ActorFactory& factory) noexcept {
-  pthread_setname_np(pthread_self(), get_lane_name(lane).c_str());
-  thread_ids_.at(lane) = gettid();
-  EpollEventLoop& loop = *loops_.at(lane);
-  std::unique_ptr<Actor> actor = factory(contexts_.at(lane));
+std::unique_ptr<Actor> ActorHost::run_actor(ActorIndex actor_index,
+                                            const ActorFactory& factory) noexcept {
+  pthread_setname_np(pthread_self(), get_actor_name(actor_index).c_str());
+  thread_ids_.at(actor_index) = gettid();
+  EpollEventLoop& loop = *loops_.at(actor_index);
+  std::unique_ptr<Actor> actor = factory(contexts_.at(actor_index));
   while (!is_stopping_.load(std::memory_order_relaxed)) {
     loop.run_once(*actor, Duration::max());
   }
   loop.send_remaining_frames(kFinalFlushTimeout);
-  if (is_worker_lane(lane)) {
+  if (is_worker_actor(actor_index)) {
     running_workers_.count_down();
   }
   return actor;
@@ -167,7 +170,7 @@ void ActorHost::run_multiplexers(const std::vector<int>& cpus) noexcept {
 
 bool ActorHost::stop(Duration timeout) {
   is_stopping_ = true;
-  for (const auto& [lane, loop] : loops_) {
+  for (const auto& [actor_index, loop] : loops_) {
     loop->wake();
   }
   if (multiplexers_) {
@@ -179,18 +182,18 @@ bool ActorHost::stop(Duration timeout) {
   });
 }
 
-void ActorHost::post_frames(Lane lane, Buffer frames) {
-  mailboxes_.at(lane)->post_batch({lane, std::move(frames)});
+void ActorHost::post_frames(ActorIndex actor_index, Buffer frames) {
+  mailboxes_.at(actor_index)->post_batch({actor_index, std::move(frames)});
 }
 
 Status ActorHost::check_responsiveness(Duration timeout) const {
   const TimePoint deadline = read_clock() + timeout;
-  for (const auto& [lane, loop] : loops_) {
+  for (const auto& [actor_index, loop] : loops_) {
     const std::int64_t iteration_count = loop->get_iteration_count();
-    while (lane < kFirstDiskLane && loop->get_iteration_count() == iteration_count) {
+    while (actor_index < kFirstDiskActor && loop->get_iteration_count() == iteration_count) {
       if (read_clock() >= deadline) {
         return make_error(ErrorCode::kUnavailable, "thread {} did not respond within {} ms",
-                          get_lane_name(lane), timeout / 1ms);
+                          get_actor_name(actor_index), timeout / 1ms);
       }
       loop->wake();
       std::this_thread::sleep_for(1ms);
@@ -215,15 +218,15 @@ std::optional<Status> ActorHost::get_exit_status() const {
 
 std::map<std::string, const MetricRegistry*> ActorHost::get_registries() const {
   std::map<std::string, const MetricRegistry*> registries;
-  for (const auto& [lane, loop] : loops_) {
-    registries[get_lane_name(lane)] = &loop->get_metrics();
+  for (const auto& [actor_index, loop] : loops_) {
+    registries[get_actor_name(actor_index)] = &loop->get_metrics();
   }
   return registries;
 }
 
 std::map<std::string, std::int64_t> ActorHost::collect_metrics() const {
   std::map<std::string, std::int64_t> sums;
-  for (const auto& [lane, loop] : loops_) {
+  for (const auto& [actor_index, loop] : loops_) {
     loop->get_metrics().visit_metrics(
         [&](const std::string& name, const MetricRegistry::Entry& entry) {
           sums[name] += entry.metric.get();
@@ -232,14 +235,15 @@ std::map<std::string, std::int64_t> ActorHost::collect_metrics() const {
   return sums;
 }
 
-std::optional<ThreadProgress> ActorHost::get_thread_progress(Lane lane) const {
-  const std::optional<Duration> cpu_time =
-      thread_ids_.contains(lane) ? read_thread_cpu_time(thread_ids_.at(lane)) : std::nullopt;
+std::optional<ThreadProgress> ActorHost::get_thread_progress(ActorIndex actor_index) const {
+  const std::optional<Duration> cpu_time = thread_ids_.contains(actor_index)
+                                               ? read_thread_cpu_time(thread_ids_.at(actor_index))
+                                               : std::nullopt;
   if (!cpu_time) {
     return std::nullopt;
   }
-  const Duration busy_time = loops_.at(lane)->get_busy_time();
-  return ThreadProgress{*cpu_time, loops_.at(lane)->get_iteration_count(), busy_time,
+  const Duration busy_time = loops_.at(actor_index)->get_busy_time();
+  return ThreadProgress{*cpu_time, loops_.at(actor_index)->get_iteration_count(), busy_time,
                         busy_time - *cpu_time};
 }
 

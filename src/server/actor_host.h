@@ -10,7 +10,7 @@
 namespace tessdb {
 
 // Returns "control", "worker-N", "multiplexer-N", "voter-store" or "disk-N".
-std::string get_lane_name(Lane lane);
+std::string get_actor_name(ActorIndex actor_index);
 
 // Returns the address, without a port, on which `node` listens.
 Result<SocketAddress> resolve_listen_address(const ClusterConfig& config, NodeId node);
@@ -26,17 +26,17 @@ class ActorHost final : public ProcessControl {
   // Waits for the threads without a timeout.
   ~ActorHost() override;
 
-  // Loads the credentials and opens the listeners. The host adds the lanes of the multiplexers.
+  // Loads the credentials and opens the listeners. The host adds the actors of the multiplexers.
   // `shared_memory` is for ActorContext, and outlives the host.
-  Status listen(std::vector<Lane> lanes, FileSystem* shared_memory);
+  Status listen(std::vector<ActorIndex> actor_indexes, FileSystem* shared_memory);
   // Starts the threads, each of which calls `factory` once. The multiplexers' fallback thread runs
   // on `worker_cpus`, if there are any. Precondition: listen succeeded.
   void start(const ActorFactory& factory, const std::vector<int>& worker_cpus);
   // Returns false if a thread still runs after `timeout`.
   bool stop(Duration timeout);
 
-  // Delivers `frames` to `lane`, with that lane as their sender.
-  void post_frames(Lane lane, Buffer frames);
+  // Delivers `frames` to `actor_index`, with that actor as their sender.
+  void post_frames(ActorIndex actor_index, Buffer frames);
   [[nodiscard]] Authenticator& get_authenticator() const { return *authenticator_; }
   // Returns an error that names a network thread that completed no iteration within `timeout`.
   Status check_responsiveness(Duration timeout) const;
@@ -63,7 +63,8 @@ class ActorHost final : public ProcessControl {
   }
   [[nodiscard]] std::int32_t get_pid() const override { return getpid(); }
   [[nodiscard]] std::map<std::string, std::int64_t> collect_metrics() const override;
-  [[nodiscard]] std::optional<ThreadProgress> get_thread_progress(Lane lane) const override;
+  [[nodiscard]] std::optional<ThreadProgress> get_thread_progress(
+      ActorIndex actor_index) const override;
   [[nodiscard]] std::uint64_t get_users_revision() const override {
     return authenticator_->get_revision();
   }
@@ -73,7 +74,7 @@ class ActorHost final : public ProcessControl {
   [[nodiscard]] Duration get_unix_time(TimePoint now) const override;
 
  private:
-  std::unique_ptr<Actor> run_lane(Lane lane, const ActorFactory& factory) noexcept;
+  std::unique_ptr<Actor> run_actor(ActorIndex actor_index, const ActorFactory& factory) noexcept;
   void run_multiplexers(const std::vector<int>& cpus) noexcept;
 
   const ClusterConfig& config_;
@@ -83,11 +84,11 @@ class ActorHost final : public ProcessControl {
   std::shared_ptr<Authenticator> authenticator_;
   MailboxMap mailboxes_;
   CongestionPacer congestion_pacer_{config_.network};
-  std::map<Lane, std::unique_ptr<EpollEventLoop>> loops_;
+  std::map<ActorIndex, std::unique_ptr<EpollEventLoop>> loops_;
   std::unique_ptr<MultiplexerPool> multiplexers_;  // Null with one worker.
   std::latch running_workers_;
-  std::map<Lane, ActorContext> contexts_;
-  std::map<Lane, std::atomic<pid_t>> thread_ids_;  // 0 until the thread runs.
+  std::map<ActorIndex, ActorContext> contexts_;
+  std::map<ActorIndex, std::atomic<pid_t>> thread_ids_;  // 0 until the thread runs.
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_restart_requested_ = false;
   std::atomic<bool> is_char_migration_requested_ = false;

@@ -100,7 +100,7 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
       spdlog::info("draining because of SIG{}", sigabbrev_np(signal));
       Buffer frame;
       append_frame(frame, make_exit_request(std::exchange(is_draining, true)));
-      host.post_frames(kControlLane, std::move(frame));
+      host.post_frames(kControlActor, std::move(frame));
     }
   }
 }
@@ -136,7 +136,8 @@ Status run_server(ClusterConfig config, NodeId node) {
   }
 
   ActorHost host(config, node, [] { kill(getpid(), SIGHUP); });
-  TESSDB_RETURN_IF_ERROR(host.listen(list_lanes(config, node), file_system->get_shared_memory()));
+  TESSDB_RETURN_IF_ERROR(
+      host.listen(list_actor_indexes(config, node), file_system->get_shared_memory()));
   UserFile user_file(config.get_process(node).data_directory);
   TESSDB_ASSIGN_OR_RETURN(users, load_initial_users(user_file, config.security,
                                                     config.get_process(node).data_directory));
@@ -153,13 +154,13 @@ Status run_server(ClusterConfig config, NodeId node) {
   TESSDB_RETURN_IF_ERROR(start_http_server(http_server, config, node));
   host.start(
       [&](const ActorContext& context) -> std::unique_ptr<Actor> {
-        const Lane lane = context.self.lane;
-        if (lane == kControlLane) {
+        const ActorIndex actor_index = context.self.actor_index;
+        if (actor_index == kControlActor) {
           set_allowed_cpus(cpus.control);
           return std::make_unique<UserService>(context, host.get_authenticator(), user_file, users,
                                                provisional_users, standby_files);
         }
-        if (lane < kFirstWorkerLane + cpus.workers.size()) {
+        if (actor_index < kFirstWorkerActor + cpus.workers.size()) {
           set_allowed_cpus(std::span(cpus.workers).subspan(context.get_worker_index(), 1));
         }
         return create_actor(context, *file_system);

@@ -13,15 +13,15 @@ WORKER_COUNT = 3
 
 
 def count_connections(cluster, node_id, other_pid):
-    """Count the connections between a node and another process, by the lane that listened."""
+    """Count the connections between a node and another process, by the actor that listened."""
     def list_ports(pid):
         return {(connection.laddr.port, connection.raddr.port)
                 for connection in psutil.Process(pid).connections("tcp") if connection.raddr}
 
     ports = list_ports(cluster.get_pid(node_id)) & {pair[::-1] for pair in list_ports(other_pid)}
-    lanes = {cluster.get_port(node) + lane: lane
-             for node in cluster.node_ids for lane in range(WORKER_COUNT + 1)}
-    return collections.Counter("worker" if lanes.get(local, lanes.get(remote)) else "control"
+    actors = {cluster.get_port(node) + actor_index: actor_index
+              for node in cluster.node_ids for actor_index in range(WORKER_COUNT + 1)}
+    return collections.Counter("worker" if actors.get(local, actors.get(remote)) else "control"
                                for local, remote in ports)
 
 

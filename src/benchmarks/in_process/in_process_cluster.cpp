@@ -103,7 +103,7 @@ class InProcessCluster::ClientLoop final : public EventLoop {
  public:
   explicit ClientLoop(InProcessCluster& cluster)
       : cluster_(cluster),
-        host_(cluster.add_host({kClientNodeId, static_cast<Lane>(cluster.hosts_.size())})) {}
+        host_(cluster.add_host({kClientNodeId, static_cast<ActorIndex>(cluster.hosts_.size())})) {}
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency urgency) override {
     return host_.get_send_buffer(receiver, urgency);
@@ -132,8 +132,8 @@ InProcessCluster::InProcessCluster(const UniformShape& shape)
       wall_clock_offset_(get_wall_clock_offset()) {
   for (const NodeId node : config_.topology.list_processes()) {
     file_systems_.emplace_back(cost_.disk_bytes);
-    for (const Lane lane : list_lanes(config_, node)) {
-      add_host({node, lane});
+    for (const ActorIndex actor_index : list_actor_indexes(config_, node)) {
+      add_host({node, actor_index});
     }
   }
   for (const auto& [endpoint, host] : hosts_) {
@@ -178,10 +178,10 @@ ActorCost& InProcessCluster::get_cost(Endpoint endpoint) {
   if (endpoint.is_client()) {
     return cost_.clients;
   }
-  if (endpoint.lane >= kFirstWorkerLane && endpoint.lane < kFirstDiskLane) {
+  if (endpoint.actor_index >= kFirstWorkerActor && endpoint.actor_index < kFirstDiskActor) {
     return cost_.workers;
   }
-  return endpoint.lane == kLogLane ? cost_.log_lanes : cost_.other_lanes;
+  return endpoint.actor_index == kLogActor ? cost_.log_actors : cost_.other_actors;
 }
 
 void InProcessCluster::run_step() {

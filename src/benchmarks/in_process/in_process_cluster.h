@@ -21,8 +21,8 @@ struct ActorCost {
 
 struct ClusterCost {
   ActorCost workers;
-  ActorCost log_lanes;
-  ActorCost other_lanes;
+  ActorCost log_actors;
+  ActorCost other_actors;
   ActorCost clients;  // Includes their callers.
   std::uint64_t disk_bytes = 0;
 };

@@ -33,7 +33,7 @@ void run_transactions(InProcessCluster& cluster, Driver& driver, const Measureme
 
 void print_cost(std::string_view type_name, const ClusterCost& cost, double count) {
   fmt::print("{:<22}{:>10.2f}{:>8.2f}{:>11.2f}{:>13.2f}{:>8.2f}{:>13.0f}{:>12.0f}\n", type_name,
-             cost.workers.cpu_time / 1.0us / count, cost.log_lanes.cpu_time / 1.0us / count,
+             cost.workers.cpu_time / 1.0us / count, cost.log_actors.cpu_time / 1.0us / count,
              cost.clients.cpu_time / 1.0us / count, cost.workers.allocation_count / count,
              (cost.workers.frame_count + cost.clients.frame_count) / count,
              (cost.workers.frame_bytes + cost.clients.frame_bytes) / count,

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/durability/damage_report.h"
-#include "cluster/durability/disk_lane_watchdog.h"
+#include "cluster/durability/disk_actor_watchdog.h"
 
 namespace tessdb {
 
@@ -20,7 +20,7 @@ CheckpointActor::CheckpointActor(const ActorContext& context, FileSystem& files,
                                                   "Checkpoint and log bytes restored from disk")) {}
 
 void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) {
-  dispatch_message<DiskLaneProbe>(
+  dispatch_message<DiskActorProbe>(
       message, [&](const auto& probe) { context_.transport.send(message.sender, probe); });
   dispatch_message<CreateCheckpoint>(message,
                                      [&](const auto& request) { create_checkpoint(request); });
@@ -35,7 +35,7 @@ void CheckpointActor::handle_message(const Message& message, TimePoint /*now*/) 
     for (const std::string& name : request.names) {
       remove_file(name);
     }
-    if (message.sender.lane == kLogLane) {
+    if (message.sender.actor_index == kLogActor) {
       context_.transport.send(message.sender, FilesRemoved{});
     }
   });
@@ -127,8 +127,8 @@ void CheckpointActor::continue_read_back() {
 }
 
 void CheckpointActor::report_progress(PartitionId partition, std::uint64_t byte_count) {
-  context_.transport.send({context_.self.node, kLogLane}, CheckpointProgress{partition, byte_count},
-                          Urgency::kDeferred);
+  context_.transport.send({context_.self.node, kLogActor},
+                          CheckpointProgress{partition, byte_count}, Urgency::kDeferred);
 }
 
 void CheckpointActor::fail_checkpoint(PartitionId partition, CheckpointId id, const Status& error) {
@@ -190,7 +190,7 @@ TimePoint CheckpointActor::continue_verification(TimePoint now) {
   if (verifier_ && now >= next_verification_time_) {
     const Result<bool> is_complete = verifier_->verify_bytes(settings_.disk_io_bytes);
     if (!is_complete.is_ok() || *is_complete) {
-      context_.transport.send({context_.self.node, kLogLane},
+      context_.transport.send({context_.self.node, kLogActor},
                               FileVerified{verifier_->get_name(), is_complete.get_status()});
       verifier_.reset();
     }

@@ -6,8 +6,8 @@
 
 namespace tessdb {
 
-// Runs on a checkpoint lane. For each of its partitions it writes one checkpoint or reads one image
-// at a time, as the partition's worker directs. It also verifies files for the log lane.
+// A checkpoint actor. For each of its partitions it writes one checkpoint or reads one image
+// at a time, as the partition's worker directs. It also verifies files for the log actor.
 class CheckpointActor final : public Actor {
  public:
   CheckpointActor(const ActorContext& context, FileSystem& files, FormatUpgrader upgrader);

@@ -18,7 +18,7 @@ class CheckpointScheduler {
   void record_progress(const CheckpointProgress& progress, TimePoint now);
   // Records the end of a checkpoint, or of a copy that the scheduler did not request.
   void record_end(PartitionId partition, bool is_written, TimePoint now);
-  // The released files count until a checkpoint lane has removed them.
+  // The released files count until a checkpoint actor has removed them.
   void record_removal_start() { ++pending_removal_count_; }
   void record_removal_end() { --pending_removal_count_; }
   // While it is false, checkpoints may free no log, or the group does not wait for this disk.

@@ -32,7 +32,7 @@ void Checkpointer::create_file(const CheckpointHeader& header, Phase phase) {
   phase_ = phase;
   is_urgent_ = phase == Phase::kCopying;
   active_count_.add();
-  channel_.send_to_checkpoint_lane(CreateCheckpoint{header.partition, header.id});
+  channel_.send_to_checkpoint_actor(CreateCheckpoint{header.partition, header.id});
 }
 
 void Checkpointer::end_pieces(Lsn applied_lsn) {
@@ -43,7 +43,7 @@ void Checkpointer::end_pieces(Lsn applied_lsn) {
 }
 
 void Checkpointer::cancel() {
-  channel_.send_to_checkpoint_lane(CancelDiskWork{channel_.get_partition()});
+  channel_.send_to_checkpoint_actor(CancelDiskWork{channel_.get_partition()});
   if (is_active()) {
     MetricRegistry& metrics = channel_.get_context().metrics;
     metrics.get_counter("checkpoints_cancelled_total", "Checkpoints abandoned at a role change")
@@ -94,7 +94,7 @@ TimePoint Checkpointer::poll(Lsn applied_lsn, Lsn commit_lsn, TimePoint now) {
   if (phase_ == Phase::kAwaitingCommit && commit_lsn >= header_.end_lsn &&
       (is_urgent_ || header_.start.lsn <= start_limit_)) {
     phase_ = Phase::kAwaitingDisk;
-    channel_.send_to_checkpoint_lane(FinishCheckpoint{header_});
+    channel_.send_to_checkpoint_actor(FinishCheckpoint{header_});
   }
   return can_scan() ? next_piece_time_ : kNever;
 }
@@ -109,7 +109,7 @@ void Checkpointer::scan_piece(Lsn applied_lsn, TimePoint now) {
   // A complete checkpoint makes the older files obsolete, so it must be one that a restore accepts.
   if (const Status status = state_.verify_piece(piece_.get_view()); !status.is_ok()) {
     report_checkpoint_error(channel_.get_context(), header_.partition, status);
-    channel_.send_to_checkpoint_lane(CancelDiskWork{header_.partition});
+    channel_.send_to_checkpoint_actor(CancelDiskWork{header_.partition});
     report_end(std::nullopt);
     return;
   }
@@ -143,8 +143,8 @@ void Checkpointer::handle_written(const CheckpointWritten& written) {
   if (is_active() && written.checkpoint.id == header_.id) {
     report_end(written.status.is_ok() ? std::optional(written.checkpoint) : std::nullopt);
   } else if (written.status.is_ok()) {
-    // The cancellation reached the checkpoint lane too late.
-    channel_.send_to_checkpoint_lane(
+    // The cancellation reached the checkpoint actor too late.
+    channel_.send_to_checkpoint_actor(
         RemoveFiles{{format_checkpoint_name(written.partition, written.checkpoint.id)}});
   }
 }
@@ -154,7 +154,7 @@ void Checkpointer::report_end(const std::optional<CheckpointHeader>& checkpoint)
   phase_ = Phase::kIdle;
   active_count_.add(-1);
   completed_count_.add(checkpoint ? 1 : 0);
-  channel_.send_to_log_lane(CheckpointEnded{header_.partition, checkpoint});
+  channel_.send_to_log_actor(CheckpointEnded{header_.partition, checkpoint});
 }
 
 }  // namespace tessdb

@@ -55,7 +55,7 @@ void ControlDurability::handle_message(const Message& message, TimePoint now) {
     advance_announced_epoch(disk_.closed_epoch);
   });
   dispatch_message<WitnessedEpochUpdate>(message, [&](const WitnessedEpochUpdate& update) {
-    witnessed_epochs_.at(message.sender.lane - kFirstWorkerLane) = update.epoch;
+    witnessed_epochs_.at(message.sender.actor_index - kFirstWorkerActor) = update.epoch;
   });
   dispatch_message<StopFence>(message, [&](const StopFence& echo) { handle_fence_echo(echo); });
   dispatch_message<EpochAnnouncement>(message, [&](EpochAnnouncement& announcement) {
@@ -153,7 +153,7 @@ void ControlDurability::set_placement(const View& view) {
   stored_ = std::move(stored);
   copy_terms_ = std::move(terms);
   last_copy_progress_time_ = kNever;
-  context_.transport.send({self, kLogLane}, stored_);
+  context_.transport.send({self, kLogActor}, stored_);
 }
 
 void ControlDurability::report_copies(const View& view, PlacementReport& report, TimePoint now) {
@@ -331,7 +331,7 @@ void ControlDurability::sync_watermark(TimePoint now) {
   const bool may_be_left_out =
       view_.get_group(context_.self.node).seal || known_.view_number > view_.number;
   context_.transport.send(
-      {context_.self.node, kLogLane},
+      {context_.self.node, kLogActor},
       SyncWatermark{++watermark_request_number_,
                     view_.cluster_id,
                     known_.watermark,
@@ -388,7 +388,7 @@ void ControlDurability::send_report(TimePoint now) {
   }
 }
 
-// The log lane reports nothing during its first slow batch, but the watermark waits behind it.
+// The log actor reports nothing during its first slow batch, but the watermark waits behind it.
 std::uint64_t ControlDurability::get_backlog_limit(TimePoint now) const {
   const Duration duration = now - watermark_request_time_;
   if (disk_.backlog_limit > 0 || !is_syncing_watermark() ||

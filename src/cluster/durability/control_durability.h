@@ -23,7 +23,7 @@ class ControlDurability final : public Actor {
 
   // Call for each InstallView that is sent to the workers, whether or not the node is a member.
   void install_view(const View& view, TimePoint now);
-  // Tells the log lane which partitions the node stores. Call for every view, before install_view.
+  // Tells the log actor which partitions the node stores. Call for every view, before install_view.
   void set_placement(const View& view);
   // Adds the incoming partitions that the disk counts in `view`.
   void report_copies(const View& view, PlacementReport& report, TimePoint now);

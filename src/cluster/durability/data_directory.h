@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/durability/file_verifier.h"
-#include "cluster/durability/partition_images.h"
+#include "cluster/durability/partition_file_index.h"
 #include "cluster/durability/watermark_file.h"
 #include "common/config.h"
 
@@ -14,7 +14,7 @@ namespace tessdb {
 // the log, so an epoch costs one log sync. Calls block. Not thread-safe.
 class DataDirectory {
  public:
-  using PartitionMap = std::map<PartitionId, PartitionImages>;
+  using PartitionMap = std::map<PartitionId, PartitionFileIndex>;
 
   // Reads the directory and makes what it finds durable. Damaged files are left out of the index
   // and reported by get_damage. Returns kFailedPrecondition if the files belong to another node or
@@ -56,7 +56,7 @@ class DataDirectory {
   // Sets what a directory without counted partitions reports as closed. It restores any epoch.
   void set_closing_epoch(Epoch epoch) { closing_epoch_ = epoch; }
 
-  PartitionImages& get_images(PartitionId partition) { return partitions_[partition]; }
+  PartitionFileIndex& get_images(PartitionId partition) { return partitions_[partition]; }
   [[nodiscard]] bool is_stored(PartitionId partition) const {
     return counted_partitions_.contains(partition) || uncounted_copies_.contains(partition);
   }

@@ -7,15 +7,15 @@
 
 namespace tessdb {
 
-std::vector<Lane> list_durability_lanes(std::uint32_t worker_count) {
-  std::vector<Lane> lanes(1 + get_checkpoint_lane_count(worker_count));
-  std::iota(lanes.begin(), lanes.end(), kLogLane);
-  return lanes;
+std::vector<ActorIndex> list_durability_actors(std::uint32_t worker_count) {
+  std::vector<ActorIndex> actor_indexes(1 + get_checkpoint_actor_count(worker_count));
+  std::iota(actor_indexes.begin(), actor_indexes.end(), kLogActor);
+  return actor_indexes;
 }
 
 std::unique_ptr<Actor> create_durability_actor(const ActorContext& context, FileSystem& files,
                                                FormatUpgrader upgrader) {
-  if (context.self.lane == kLogLane) {
+  if (context.self.actor_index == kLogActor) {
     return std::make_unique<LogActor>(context, files);
   }
   return std::make_unique<CheckpointActor>(context, files, upgrader);

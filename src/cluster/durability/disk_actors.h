@@ -9,10 +9,11 @@
 
 namespace tessdb {
 
-// Returns the disk lanes that every data node runs for its redo log and its checkpoints.
-std::vector<Lane> list_durability_lanes(std::uint32_t worker_count);
+// Returns the disk actors that every data node runs for its redo log and its checkpoints.
+std::vector<ActorIndex> list_durability_actors(std::uint32_t worker_count);
 
-// Precondition: list_durability_lanes includes the lane of `context`. `files` outlives the actor.
+// Precondition: list_durability_actors includes the actor index of `context`. `files` outlives the
+// actor.
 std::unique_ptr<Actor> create_durability_actor(const ActorContext& context, FileSystem& files,
                                                FormatUpgrader upgrader = refuse_format_upgrade);
 

@@ -1,8 +1,8 @@
 #pragma once
 
 // Messages between the threads of one data node:
-//   log lane          owns the DataDirectory; its writes are small and decide the durable epoch
-//   checkpoint lanes  write checkpoints, read images, verify and remove files, which may take long
+//   log actor          owns the DataDirectory; its writes are small and decide the durable epoch
+//   checkpoint actors  write checkpoints, read images, verify and remove files, which may take long
 
 #include "cluster/durability/file_verifier.h"
 #include "cluster/durability/image_reader.h"
@@ -10,20 +10,20 @@
 
 namespace tessdb {
 
-inline constexpr Lane kLogLane = kFirstDurabilityLane;
-inline constexpr Lane kFirstCheckpointLane = kLogLane + 1;
+inline constexpr ActorIndex kLogActor = kFirstDurabilityActor;
+inline constexpr ActorIndex kFirstCheckpointActor = kLogActor + 1;
 
-// Several lanes keep the disk and all workers busy during a restore.
-inline std::uint32_t get_checkpoint_lane_count(std::uint32_t worker_count) {
-  constexpr std::uint32_t kMaxLaneCount = 4;
-  return std::min(2 * worker_count, kMaxLaneCount);
+// Several actors keep the disk and all workers busy during a restore.
+inline std::uint32_t get_checkpoint_actor_count(std::uint32_t worker_count) {
+  constexpr std::uint32_t kMaxActorCount = 4;
+  return std::min(2 * worker_count, kMaxActorCount);
 }
 
-inline Lane get_checkpoint_lane(std::uint32_t worker_count, PartitionId partition) {
-  return kFirstCheckpointLane + partition.value % get_checkpoint_lane_count(worker_count);
+inline ActorIndex get_checkpoint_actor(std::uint32_t worker_count, PartitionId partition) {
+  return kFirstCheckpointActor + partition.value % get_checkpoint_actor_count(worker_count);
 }
 
-// Tells a disk lane which worker has each partition. That does not change while the process runs.
+// Tells a disk actor which worker has each partition. That does not change while the process runs.
 class PartitionWorkers {
  public:
   explicit PartitionWorkers(Transport& transport) : transport_(transport) {}
@@ -51,7 +51,7 @@ constexpr MessageType make_durability_type(std::uint8_t number) {
 // Distinguishes the replies to a partition's current restore attempt from those to earlier ones.
 using RestoreId = std::uint64_t;
 
-// Control to log lane. It is written even if nothing changed, so it also probes the disk.
+// Control to log actor. It is written even if nothing changed, so it also probes the disk.
 struct SyncWatermark {
   static constexpr MessageType kType = make_durability_type(16);
   std::uint64_t request_number = 0;
@@ -63,7 +63,7 @@ struct SyncWatermark {
   bool is_disk_counted = false;  // The group's durable epochs wait for this disk.
 };
 
-// Control to log lane: the partitions that its reports describe. Until the first one there are
+// Control to log actor: the partitions that its reports describe. Until the first one there are
 // none.
 struct SetStoredPartitions {
   static constexpr MessageType kType = make_durability_type(40);
@@ -72,7 +72,7 @@ struct SetStoredPartitions {
   std::vector<PartitionId> incoming;  // Each counts from the time at which it delays no epoch.
 };
 
-// Log lane to control, whenever a field changes.
+// Log actor to control, whenever a field changes.
 struct DiskReport {
   static constexpr MessageType kType = make_durability_type(17);
   std::uint64_t synced_request_number = 0;
@@ -97,45 +97,45 @@ struct EntryAttributes {
   std::uint64_t data_bytes = 0;  // The estimated size of the partition's next checkpoint.
 };
 
-// Worker to log lane.
+// Worker to log actor.
 struct AppendEntry {
   static constexpr MessageType kType = make_durability_type(18);
   EntryAttributes attributes;
   LogEntry entry;
 };
 
-// Worker to log lane: the process exits, so no entry waits for a batch. The lane returns the
+// Worker to log actor: the process exits, so no entry waits for a batch. The actor returns the
 // message once its files restore `image` up to `last_lsn`, for which it may need a checkpoint.
 struct FlushLog {
   static constexpr MessageType kType = make_durability_type(42);
   PartitionId partition;
-  ImageId image;
+  LogHistoryId image;
   Lsn last_lsn = 0;
 };
 
-// Log lane to worker, for the last entry of each partition in a batch.
+// Log actor to worker, for the last entry of each partition in a batch.
 struct EntrySynced {
   static constexpr MessageType kType = make_durability_type(48);
   PartitionId partition;
-  ImageId image;
+  LogHistoryId image;
   Lsn last_lsn = 0;
 };
 
-// Disk lane to worker: the lane no longer holds this many bytes of records or pieces.
+// Disk actor to worker: the actor no longer holds this many bytes of records or pieces.
 struct ReleaseBacklog {
   static constexpr MessageType kType = make_durability_type(19);
   PartitionId partition;
   std::uint64_t byte_count = 0;
 };
 
-// Log lane to worker. The worker always answers with CheckpointEnded.
+// Log actor to worker. The worker always answers with CheckpointEnded.
 struct StartCheckpoint {
   static constexpr MessageType kType = make_durability_type(20);
   PartitionId partition;
   std::uint32_t partition_count = 0;  // Of the node.
 };
 
-// Log lane to worker: the fraction of the checkpoint that must be written to bound the log's size.
+// Log actor to worker: the fraction of the checkpoint that must be written to bound the log's size.
 struct RequireProgress {
   static constexpr MessageType kType = make_durability_type(21);
   PartitionId partition;
@@ -145,21 +145,21 @@ struct RequireProgress {
   double rate_factor = 1;       // It multiplies checkpoint_max_bytes_per_second.
 };
 
-// Checkpoint lane to log lane: more bytes of a checkpoint were written or read back.
+// Checkpoint actor to log actor: more bytes of a checkpoint were written or read back.
 struct CheckpointProgress {
   static constexpr MessageType kType = make_durability_type(36);
   PartitionId partition;
   std::uint64_t byte_count = 0;
 };
 
-// Worker to log lane.
+// Worker to log actor.
 struct CheckpointEnded {
   static constexpr MessageType kType = make_durability_type(22);
   PartitionId partition;
   std::optional<CheckpointHeader> checkpoint;  // Absent if it failed or was cancelled.
 };
 
-// Worker to checkpoint lane.
+// Worker to checkpoint actor.
 struct CreateCheckpoint {
   static constexpr MessageType kType = make_durability_type(23);
   PartitionId partition;
@@ -177,7 +177,7 @@ struct FinishCheckpoint {
   CheckpointHeader checkpoint;
 };
 
-// Checkpoint lane to worker: the answer to FinishCheckpoint, or an earlier error.
+// Checkpoint actor to worker: the answer to FinishCheckpoint, or an earlier error.
 struct CheckpointWritten {
   static constexpr MessageType kType = make_durability_type(26);
   PartitionId partition;
@@ -185,24 +185,24 @@ struct CheckpointWritten {
   Status status;
 };
 
-// Worker to checkpoint lane: abandons the partition's checkpoint or restore.
+// Worker to checkpoint actor: abandons the partition's checkpoint or restore.
 struct CancelDiskWork {
   static constexpr MessageType kType = make_durability_type(27);
   PartitionId partition;
 };
 
-// To a checkpoint lane.
+// To a checkpoint actor.
 struct RemoveFiles {
   static constexpr MessageType kType = make_durability_type(28);
   std::vector<std::string> names;
 };
 
-// The answer to a RemoveFiles of the log lane.
+// The answer to a RemoveFiles of the log actor.
 struct FilesRemoved {
   static constexpr MessageType kType = make_durability_type(37);
 };
 
-// Log lane to a checkpoint lane. One is outstanding at a time.
+// Log actor to a checkpoint actor. One is outstanding at a time.
 struct VerifyFile {
   static constexpr MessageType kType = make_durability_type(34);
   StoredFile file;
@@ -216,11 +216,11 @@ struct FileVerified {
 };
 
 struct DamagedSource {
-  ImageId image;
+  LogHistoryId image;
   std::optional<CheckpointId> checkpoint;  // Absent if the image's log is damaged.
 };
 
-// Worker to log lane.
+// Worker to log actor.
 struct PlanRestore {
   static constexpr MessageType kType = make_durability_type(29);
   PartitionId partition;
@@ -229,11 +229,11 @@ struct PlanRestore {
   std::vector<Epoch> restart_epochs;
   std::optional<SealedLogEnd> sealed_end;
   // The worker may be appending to this image already, so only it may be restored.
-  std::optional<ImageId> continued_image;
+  std::optional<LogHistoryId> continued_image;
   std::optional<DamagedSource> damaged_source;  // Found by the previous attempt.
 };
 
-// Log lane to worker, which forwards a successful one to the checkpoint lane.
+// Log actor to worker, which forwards a successful one to the checkpoint actor.
 struct RestorePlanned {
   static constexpr MessageType kType = make_durability_type(30);
   PartitionId partition;
@@ -242,7 +242,7 @@ struct RestorePlanned {
   RestorePlan plan;
 };
 
-// Checkpoint lane to worker.
+// Checkpoint actor to worker.
 struct RestoreData {
   static constexpr MessageType kType = make_durability_type(31);
   PartitionId partition;
@@ -251,14 +251,14 @@ struct RestoreData {
   TrailingBytes data;
 };
 
-// Worker to checkpoint lane.
+// Worker to checkpoint actor.
 struct RestoreDataConsumed {
   static constexpr MessageType kType = make_durability_type(32);
   PartitionId partition;
   std::uint64_t byte_count = 0;
 };
 
-// Checkpoint lane to worker.
+// Checkpoint actor to worker.
 struct RestoreEnded {
   static constexpr MessageType kType = make_durability_type(33);
   PartitionId partition;
@@ -268,8 +268,8 @@ struct RestoreEnded {
   std::optional<CheckpointId> unread_checkpoint;  // Set if the error occurred in the checkpoint.
 };
 
-// Accumulates the bytes that a disk lane has processed for one partition, and wakes the worker only
-// for a substantial part of the backlog limit.
+// Accumulates the bytes that a disk actor has processed for one partition, and wakes the worker
+// only for a substantial part of the backlog limit.
 class BacklogReleaser {
  public:
   void release_bytes(const ActorContext& context, const PartitionWorkers& workers,

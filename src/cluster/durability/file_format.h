@@ -15,7 +15,7 @@ namespace tessdb {
 
 // An image is one history of a partition on a disk: a run of log records without a gap, and the
 // checkpoints taken during it. Each streamed copy starts a new image. Both IDs are random.
-using ImageId = StrongId<struct ImageIdTag, std::uint64_t>;
+using LogHistoryId = StrongId<struct LogHistoryIdTag, std::uint64_t>;
 using CheckpointId = StrongId<struct CheckpointIdTag, std::uint64_t>;
 
 struct LogOffset {
@@ -34,7 +34,7 @@ struct SegmentHeader {
 // `first_lsn` is already in its image replaces the records from that LSN on.
 struct LogEntry {
   PartitionId partition;
-  ImageId image;
+  LogHistoryId image;
   std::uint32_t generation = 0;
   Lsn first_lsn = 0;
   Lsn last_lsn = 0;
@@ -59,7 +59,7 @@ struct CheckpointHeader {
   static constexpr std::string_view kMagic = "tessdb-checkpoint";
   PartitionId partition;
   CheckpointId id;
-  ImageId image;
+  LogHistoryId image;
   LogPosition start;  // Replay begins after this record.
   Lsn end_lsn = 0;    // The last record whose effects a piece may show.
   Epoch epoch;        // The earliest epoch that the checkpoint can restore.

@@ -34,7 +34,7 @@ void FileScrubber::poll(DataDirectory& directory, TimePoint now) {
     remaining_files_ = directory.list_stored_files();
   }
   if (!remaining_files_.empty()) {
-    context_.transport.send({context_.self.node, kFirstCheckpointLane},
+    context_.transport.send({context_.self.node, kFirstCheckpointActor},
                             VerifyFile{std::move(remaining_files_.back())});
     remaining_files_.pop_back();
     awaits_result_ = true;

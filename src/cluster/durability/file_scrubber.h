@@ -5,7 +5,7 @@
 
 namespace tessdb {
 
-// Runs on kLogLane. It finds the files that were deleted or damaged while the process runs, and
+// Runs on kLogActor. It finds the files that were deleted or damaged while the process runs, and
 // removes them from the index. The disk then restores nothing that needs them, and the affected
 // partitions take new checkpoints.
 class FileScrubber {
@@ -16,7 +16,7 @@ class FileScrubber {
   Status discard_missing_files(DataDirectory& directory);
 
   void record_result(FileVerified result) { result_ = std::move(result); }
-  // Has a checkpoint lane read each file in turn. It needs no timer, because every epoch polls it.
+  // Has a checkpoint actor read each file in turn. It needs no timer, because every epoch polls it.
   void poll(DataDirectory& directory, TimePoint now);
 
  private:

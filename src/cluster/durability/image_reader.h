@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/durability/checkpoint_file.h"
-#include "cluster/durability/partition_images.h"
+#include "cluster/durability/partition_file_index.h"
 
 namespace tessdb {
 

@@ -7,7 +7,7 @@
 namespace tessdb {
 namespace {
 
-// After a batch that took this many epochs, the lane waits for the watermark that covers it. An
+// After a batch that took this many epochs, the actor waits for the watermark that covers it. An
 // older one would cost a whole cycle of two slow syncs.
 constexpr int kMinSlowBatchEpochCount = 8;
 constexpr int kWatermarkWaitEpochCount = 4;
@@ -168,7 +168,7 @@ void LogActor::answer_worker_requests(TimePoint now) {
     scheduler_.record_end(ended.partition, ended.checkpoint.has_value(), now);
   }
   for (const PlanRestore& request : std::exchange(restore_requests_, {})) {
-    PartitionImages& images = directory_->get_images(request.partition);
+    PartitionFileIndex& images = directory_->get_images(request.partition);
     if (request.damaged_source) {
       images.discard_source(request.damaged_source->image, request.damaged_source->checkpoint);
     }
@@ -199,7 +199,7 @@ void LogActor::plan_log_reads(TimePoint now) {
       continue;
     }
     context_.transport.send(
-        {context_.self.node, get_checkpoint_lane(context_.get_worker_count(), partition)},
+        {context_.self.node, get_checkpoint_actor(context_.get_worker_count(), partition)},
         plan_log_read(std::move(read), directory_->get_images(partition)));
   }
 }
@@ -287,7 +287,7 @@ Status LogActor::write_watermark(const SyncWatermark& request) {
     RemoveFiles removal{directory_->release_obsolete_files(
         get_release_epoch(request.durable, retention_), request.restart_epochs)};
     if (!removal.names.empty()) {
-      context_.transport.send({context_.self.node, kFirstCheckpointLane}, removal);
+      context_.transport.send({context_.self.node, kFirstCheckpointActor}, removal);
       scheduler_.record_removal_start();
     }
   }

@@ -11,7 +11,7 @@
 
 namespace tessdb {
 
-// Runs on kLogLane and owns the node's DataDirectory. It keeps each entry in memory until it is
+// Runs on kLogActor and owns the node's DataDirectory. It keeps each entry in memory until it is
 // synced, so after a disk error it writes the entry again instead of repeating the sync.
 class LogActor final : public Actor {
  public:

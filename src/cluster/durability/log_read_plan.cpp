@@ -2,7 +2,7 @@
 
 namespace tessdb {
 
-LogReadPlanned plan_log_read(PlanLogRead read, const PartitionImages& images) {
+LogReadPlanned plan_log_read(PlanLogRead read, const PartitionFileIndex& images) {
   Result<RestorePlan> plan = RestorePlan{};
   bool is_earlier_log = false;
   if (read.request.kind == LogReadKind::kRecords) {

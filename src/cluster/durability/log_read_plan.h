@@ -1,6 +1,6 @@
 #pragma once
 
-// The log lane's part of the log reader (src/cluster/log_reader): it names the files to read, and
+// The log actor's part of the log reader (src/cluster/log_reader): it names the files to read, and
 // keeps them.
 
 #include "cluster/durability/disk_messages.h"
@@ -8,7 +8,7 @@
 
 namespace tessdb {
 
-// Control to log lane: the records after the close of `epoch` are kept, as far as
+// Control to log actor: the records after the close of `epoch` are kept, as far as
 // max_retained_log_bytes allows. Without `epoch`, only those that a restore needs are.
 struct RetainLog {
   static constexpr MessageType kType = make_durability_type(200);
@@ -21,7 +21,7 @@ struct RetainLog {
   friend bool operator==(const RetainLog&, const RetainLog&) = default;
 };
 
-// Control to log lane.
+// Control to log actor.
 struct PlanLogRead {
   static constexpr MessageType kType = make_durability_type(201);
   Endpoint consumer;
@@ -34,7 +34,7 @@ struct PlanLogRead {
   SubscriptionSummary subscriptions{};
 };
 
-// Log lane to the checkpoint lane of the partition.
+// Log actor to the checkpoint actor of the partition.
 struct LogReadPlanned {
   static constexpr MessageType kType = make_durability_type(202);
   PlanLogRead read;
@@ -44,7 +44,7 @@ struct LogReadPlanned {
   bool is_earlier_log = false;  // The plan is not that of a log that grows.
 };
 
-// Disk lane to control.
+// Disk actor to control.
 struct LogReadCompleted {
   static constexpr MessageType kType = make_durability_type(203);
   Endpoint consumer;
@@ -54,6 +54,6 @@ struct LogReadCompleted {
 // Sends `reply` through the control thread.
 void send_log_reply(const ActorContext& context, Endpoint consumer, const ReadLogReply& reply);
 
-LogReadPlanned plan_log_read(PlanLogRead read, const PartitionImages& images);
+LogReadPlanned plan_log_read(PlanLogRead read, const PartitionFileIndex& images);
 
 }  // namespace tessdb

@@ -13,7 +13,7 @@ namespace tessdb {
 class LogThrottle {
  public:
   void set_limit(const SetLogLimit& limit) { limit_ = limit; }
-  // Call for each update. `logged_bytes` is the total that the worker has passed to the log lane.
+  // Call for each update. `logged_bytes` is the total that the worker has passed to the log actor.
   // Returns kOverloaded if writes must wait until the next update.
   Status check_backlog(const EpochUpdate& update, std::uint64_t logged_bytes);
 

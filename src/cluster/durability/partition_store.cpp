@@ -59,7 +59,7 @@ std::optional<Result<LogPosition>> PartitionStore::poll_restore() {
   }
   const RestoredImage& restored = **outcome;
   if (!std::exchange(is_ahead_of_restore_, false)) {
-    continue_image(restored.image.value_or(ImageId{generate_id()}), restored.position);
+    continue_image(restored.image.value_or(LogHistoryId{generate_id()}), restored.position);
   }
   is_state_complete_ = true;
   return restored.position;
@@ -70,7 +70,7 @@ void PartitionStore::continue_log(LogPosition position) {
   is_ahead_of_restore_ = true;
 }
 
-void PartitionStore::continue_image(ImageId image, LogPosition position) {
+void PartitionStore::continue_image(LogHistoryId image, LogPosition position) {
   next_entry_.entry.image = image;
   next_entry_.entry.first_lsn = position.lsn + 1;
   applied_ = position;
@@ -156,14 +156,14 @@ void PartitionStore::send_buffered_records() {
 void PartitionStore::flush_log() {
   send_buffered_records();
   is_flushing_log_ = true;
-  channel_.send_to_log_lane(FlushLog{get_partition(), next_entry_.entry.image, committed_.lsn});
+  channel_.send_to_log_actor(FlushLog{get_partition(), next_entry_.entry.image, committed_.lsn});
 }
 
-// The records after the gap start a new image, for which the log lane requests a checkpoint.
+// The records after the gap start a new image, for which the log actor requests a checkpoint.
 void PartitionStore::update_skipping() {
   if (is_skipping_records_ && !channel_.is_backlogged()) {
     is_skipping_records_ = false;
-    next_entry_.entry.image = ImageId{generate_id()};
+    next_entry_.entry.image = LogHistoryId{generate_id()};
   } else if (!is_skipping_records_ && !is_disk_counted_ && is_state_complete_ &&
              channel_.is_overflowing()) {
     is_skipping_records_ = has_log_gap_ = true;
@@ -182,11 +182,11 @@ void PartitionStore::handle_revocation() {
 
 void PartitionStore::start_copy(const View& view, LogPosition start) {
   reset(view);
-  continue_image(ImageId{generate_id()}, start);
+  continue_image(LogHistoryId{generate_id()}, start);
   checkpointer_.start_copy(make_checkpoint_header());
 }
 
-// After a disk error the copy continues in memory only. The log lane then finds that the image
+// After a disk error the copy continues in memory only. The log actor then finds that the image
 // lacks a base, and requests a checkpoint.
 void PartitionStore::append_copy_piece(ByteView piece) {
   if (checkpointer_.is_active()) {
@@ -226,7 +226,7 @@ TimePoint PartitionStore::poll(TimePoint now) {
 
 void PartitionStore::start_checkpoint(TimePoint now) {
   if (!is_state_complete_ || is_skipping_records_) {
-    channel_.send_to_log_lane(CheckpointEnded{get_partition(), std::nullopt});
+    channel_.send_to_log_actor(CheckpointEnded{get_partition(), std::nullopt});
   } else if (!checkpointer_.is_active()) {  // Otherwise the active one answers the request.
     checkpoint_lsn_ = applied_.lsn;
     checkpointer_.start_scan(make_checkpoint_header(), now);

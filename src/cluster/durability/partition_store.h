@@ -9,7 +9,7 @@
 
 namespace tessdb {
 
-// The ReplicaStore of one partition. It runs on the worker and leaves all I/O to the disk lanes.
+// The ReplicaStore of one partition. It runs on the worker and leaves all I/O to the disk actors.
 class PartitionStore final : public ReplicaStore {
  public:
   PartitionStore(const ActorContext& context, PartitionId partition, ReplicatedState& state,
@@ -53,7 +53,7 @@ class PartitionStore final : public ReplicaStore {
   [[nodiscard]] PartitionId get_partition() const { return channel_.get_partition(); }
   [[nodiscard]] std::uint64_t get_logged_bytes() const { return channel_.get_logged_bytes(); }
   [[nodiscard]] Epoch get_epoch() const { return state_.get_epoch(); }
-  // Precondition: `message` comes from a disk lane and names this partition.
+  // Precondition: `message` comes from a disk actor and names this partition.
   void handle_message(const Message& message, TimePoint now);
   TimePoint poll(TimePoint now);
 
@@ -65,7 +65,7 @@ class PartitionStore final : public ReplicaStore {
 
   void cancel_disk_work();
   void reset(const View& view);
-  void continue_image(ImageId image, LogPosition position);
+  void continue_image(LogHistoryId image, LogPosition position);
   void hold_buffered_records();
   void send_trimmable_entries();
   void send_held_entry();

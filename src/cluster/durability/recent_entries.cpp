@@ -51,7 +51,7 @@ void RecentEntries::remove_old_entries(TimePoint now) {
 }
 
 std::optional<ReadLogReply> RecentEntries::answer_read(const PlanLogRead& read,
-                                                       const PartitionImages& images,
+                                                       const PartitionFileIndex& images,
                                                        TimePoint now) {
   const ReadLogRequest& request = read.request;
   if (request.kind != LogReadKind::kRecords || !read.is_replica || request.position.lsn == 0) {

@@ -8,7 +8,7 @@
 namespace tessdb {
 
 // The last synced entries of the log, while it has consumers. One that keeps up gets them as they
-// are stored, so its reads cost no disk access, no second encoding and no checkpoint lane.
+// are stored, so its reads cost no disk access, no second encoding and no checkpoint actor.
 class RecentEntries {
  public:
   explicit RecentEntries(std::size_t max_bytes) : max_bytes_(max_bytes) {}
@@ -19,7 +19,7 @@ class RecentEntries {
   void remove_partition(PartitionId partition);
 
   // Returns std::nullopt if the files must answer. The reply is valid until the next call.
-  std::optional<ReadLogReply> answer_read(const PlanLogRead& read, const PartitionImages& images,
+  std::optional<ReadLogReply> answer_read(const PlanLogRead& read, const PartitionFileIndex& images,
                                           TimePoint now);
 
  private:

@@ -19,13 +19,13 @@ void Restorer::start(RestoreTarget target, const View& view, std::optional<Resto
     request_.sealed_end = {seal->epoch.generation,
                            find_complete_seal(view, request_.partition)->end.lsn};
   }
-  channel_.send_to_log_lane(request_);
+  channel_.send_to_log_actor(request_);
 }
 
 void Restorer::resume() {
   is_deferred_ = false;
   if (const std::optional<RestorePlanned> read = std::exchange(deferred_read_, {})) {
-    channel_.send_to_checkpoint_lane(*read);
+    channel_.send_to_checkpoint_actor(*read);
   }
 }
 
@@ -56,12 +56,12 @@ void Restorer::handle_message(const Message& message, TimePoint now) {
 
 TimePoint Restorer::poll(TimePoint now) {
   if (consumed_bytes_ > 0) {
-    channel_.send_to_checkpoint_lane(
+    channel_.send_to_checkpoint_actor(
         RestoreDataConsumed{request_.partition, std::exchange(consumed_bytes_, 0)});
   }
   if (now >= retry_time_) {
     retry_time_ = kNever;
-    channel_.send_to_log_lane(request_);
+    channel_.send_to_log_actor(request_);
   }
   return retry_time_;
 }
@@ -103,7 +103,7 @@ void Restorer::handle_plan(RestorePlanned planned) {
   } else if (is_deferred_) {
     deferred_read_ = planned;
   } else {
-    channel_.send_to_checkpoint_lane(planned);
+    channel_.send_to_checkpoint_actor(planned);
   }
 }
 
@@ -146,7 +146,7 @@ Status Restorer::replay_records(ByteView records) {
 void Restorer::fail_attempt(const Status& error, std::optional<CheckpointId> checkpoint,
                             TimePoint now) {
   cancel();
-  channel_.send_to_checkpoint_lane(CancelDiskWork{request_.partition});
+  channel_.send_to_checkpoint_actor(CancelDiskWork{request_.partition});
   state_.clear();
   request_.damaged_source.reset();
   if (error.get_code() == ErrorCode::kCorruption && image_) {

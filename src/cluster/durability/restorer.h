@@ -7,7 +7,7 @@ namespace tessdb {
 
 // The point from which a restored partition appends.
 struct RestoredImage {
-  std::optional<ImageId> image;  // std::nullopt for the empty log.
+  std::optional<LogHistoryId> image;  // std::nullopt for the empty log.
   LogPosition position;
 };
 
@@ -25,7 +25,7 @@ class Restorer {
   void resume();
   void cancel();
   // For kDeferredRestartEpoch: the image of the first plan. No later attempt uses another one.
-  [[nodiscard]] std::optional<ImageId> get_continued_image() const {
+  [[nodiscard]] std::optional<LogHistoryId> get_continued_image() const {
     return request_.continued_image;
   }
   // Returns the outcome once, when the restore has ended. After an error the state is empty.
@@ -52,7 +52,7 @@ class Restorer {
   std::optional<RestoredImage> applied_;  // Until the first plan.
   bool is_deferred_ = false;
   std::optional<RestorePlanned> deferred_read_;
-  std::optional<ImageId> image_;
+  std::optional<LogHistoryId> image_;
   std::optional<CheckpointId> checkpoint_;
   std::size_t kept_record_bytes_ = 0;
   std::optional<LogBuffer> last_records_;

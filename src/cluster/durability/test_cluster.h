@@ -165,7 +165,7 @@ class DurabilityTestCluster {
       : view(make_test_view(group_count)),
         simulation({.topology = view.topology, .durability = settings}, seed) {
     spdlog::set_level(spdlog::level::off);
-    simulation.start_process(kArbitratorId, {kControlLane},
+    simulation.start_process(kArbitratorId, {kControlActor},
                              [](const ActorContext& context, FileSystem&) {
                                return std::make_unique<TestArbitrator>(context.transport);
                              });
@@ -173,10 +173,10 @@ class DurabilityTestCluster {
 
   // Starts the live nodes of `view` and gives them that view.
   void start_nodes(RestoreTarget target = RestoreTarget::kRestartEpoch) {
-    std::vector<Lane> lanes = list_durability_lanes(1);
-    lanes.insert(lanes.end(), {kControlLane, kFirstWorkerLane});
+    std::vector<ActorIndex> actor_indexes = list_durability_actors(1);
+    actor_indexes.insert(actor_indexes.end(), {kControlActor, kFirstWorkerActor});
     visit_live_members([&](Member& member) {
-      simulation.start_process(member.node, lanes, create_actor);
+      simulation.start_process(member.node, actor_indexes, create_actor);
       member.incarnation = simulation.get_incarnation(member.node);
     });
     install_view();
@@ -219,10 +219,10 @@ class DurabilityTestCluster {
 
  private:
   static std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& files) {
-    if (context.self.lane == kControlLane) {
+    if (context.self.actor_index == kControlActor) {
       return std::make_unique<ControlDurability>(context);
     }
-    if (context.self.lane == kFirstWorkerLane) {
+    if (context.self.actor_index == kFirstWorkerActor) {
       return std::make_unique<TestWorker>(context);
     }
     return create_durability_actor(context, files);

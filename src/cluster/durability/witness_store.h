@@ -9,8 +9,8 @@
 
 namespace tessdb {
 
-// The actor of kWitnessStoreLane. It stores the pieces of witness logs, enforces the size limits of
-// each group's log and of all files, and gives the workers the pieces of earlier processes.
+// The actor of kWitnessStoreActor. It stores the pieces of witness logs, enforces the size limits
+// of each group's log and of all files, and gives the workers the pieces of earlier processes.
 class WitnessStore final : public Actor {
  public:
   // `files` must outlive the store.
@@ -69,7 +69,7 @@ class WitnessStore final : public Actor {
   void sync_file(FileNumber number);
   // Returns the number of groups whose logs have pieces.
   [[nodiscard]] std::int64_t count_logs() const;
-  // Call it first whenever the lane runs, because `now` shows how long the last sync took.
+  // Call it first whenever the actor runs, because `now` shows how long the last sync took.
   void record_sync_duration(TimePoint now);
   // Replaces the syncs of the groups' files that are due with one, of a copy of their pieces.
   void merge_due_files(TimePoint now);

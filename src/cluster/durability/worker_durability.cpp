@@ -59,8 +59,8 @@ void WorkerDurability::handle_message(const Message& message, TimePoint now) {
       echo.partition_epoch = std::max(echo.partition_epoch, store->get_epoch());
     }
     context_.transport.send(message.sender, echo);
-  } else if (message.sender.node == context_.self.node && message.sender.lane >= kLogLane) {
-    // Every message from a disk lane starts with its partition.
+  } else if (message.sender.node == context_.self.node && message.sender.actor_index >= kLogActor) {
+    // Every message from a disk actor starts with its partition.
     const auto partition = Decoder(message.payload).read<PartitionId>();
     if (const auto store = stores_.find(partition); store != stores_.end()) {
       store->second->handle_message(message, now);

@@ -14,7 +14,7 @@ namespace tessdb {
 
 class PartitionStore;
 
-// The durability part of a worker: it connects the worker's partitions to the disk lanes. It
+// The durability part of a worker: it connects the worker's partitions to the disk actors. It
 // handles the families kDurability and kLocal, and is polled after replication.
 class WorkerDurability final : public Actor {
  public:
@@ -22,7 +22,7 @@ class WorkerDurability final : public Actor {
   ~WorkerDurability() override;
 
   // `state` must outlive this object. The result lives as long as this object, and is the same if
-  // the partition returns, so that late replies of the disk lanes find it.
+  // the partition returns, so that late replies of the disk actors find it.
   ReplicaStore& add_partition(PartitionId partition, ReplicatedState& state);
   // Cancels the partition's disk work and clears its state.
   void remove_partition(PartitionId partition);

@@ -141,7 +141,7 @@ void GroupProber::record_echo(Group& group, const Message& message, const GuardE
   if (echo.witnessed_group != group.id) [[likely]] {
     return;
   }
-  const std::size_t worker_index = message.sender.lane - kFirstWorkerLane;
+  const std::size_t worker_index = message.sender.actor_index - kFirstWorkerActor;
   for (auto& [member, worker_rounds] : group.witnesses) {
     if (member == sender && worker_index < worker_rounds.size()) {
       worker_rounds[worker_index] = std::max(worker_rounds[worker_index], echo.round);
@@ -283,7 +283,7 @@ void GroupProber::probe_targets(std::span<Target> targets, Stage first_stage, St
                                 TimePoint now, bool resets_links) {
   const Duration retransmit_interval = context_.config.replication.retransmit_interval;
   for (Target& target : targets) {
-    const bool resets_link = resets_links && target.thread.lane == kControlLane;
+    const bool resets_link = resets_links && target.thread.actor_index == kControlActor;
     if (target.stage >= first_stage && target.stage <= last_stage &&
         (resets_link || now >= target.window.get_open_time(retransmit_interval))) {
       send_probe(target, now, resets_link);

@@ -113,7 +113,7 @@ Status LogCursor::read_records(LogReadPlanned& planned, ReadLogReply& reply) {
 // generation replaces.
 Result<bool> LogCursor::load_final_records(LogReadPlanned& planned) {
   const PlanLogRead& read = planned.read;
-  const ImageId image = planned.plan.image.value_or(ImageId{});
+  const LogHistoryId image = planned.plan.image.value_or(LogHistoryId{});
   ImageReader reader = open_records(read.request, std::move(planned.plan));
   buffer_.clear_and_shrink(4 * reply_bytes_);
   std::size_t final_size = 0;

@@ -17,7 +17,7 @@ class LogCursor {
  private:
   // The entry that holds the last final record that was read.
   struct ResumePoint {
-    ImageId image;
+    LogHistoryId image;
     std::uint32_t generation = 0;  // Of the read.
     LogPosition position;
     EntryLocation location;

@@ -71,7 +71,7 @@ bool LogReadService::handle_message(const Message& message, TimePoint now) {
 
 void LogReadService::retain_log(const RetainLog& retention) {
   if (std::exchange(retention_, retention) != retention) {
-    context_.transport.send({context_.self.node, kLogLane}, retention);
+    context_.transport.send({context_.self.node, kLogActor}, retention);
   }
 }
 
@@ -119,7 +119,7 @@ TimePoint LogReadService::poll(const View* view, Epoch durable, Epoch stable,
       const Epoch final_epoch = request.needs_protection ? stable : durable;
       if (can_answer_read(request, final_epoch, subscriptions)) {
         context_.transport.send(
-            {context_.self.node, kLogLane},
+            {context_.self.node, kLogActor},
             PlanLogRead{consumer, request, final_epoch, view->restart_epochs,
                         has_replica(*view, context_.self.node, request.partition),
                         view->diverged_disks_generation, subscriptions});

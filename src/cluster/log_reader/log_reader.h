@@ -1,7 +1,7 @@
 #pragma once
 
-// The log reader serves ReadLogRequests. A request passes from the control thread to the log lane,
-// which plans it, and to a checkpoint lane, which reads it. No worker takes part.
+// The log reader serves ReadLogRequests. A request passes from the control thread to the log actor,
+// which plans it, and to a checkpoint actor, which reads it. No worker takes part.
 
 #include <map>
 
@@ -13,7 +13,7 @@ namespace tessdb {
 // The connection, the reader index and the partition.
 using LogReadKey = std::tuple<Endpoint, std::uint8_t, PartitionId>;
 
-// The part on a checkpoint lane.
+// The part in a checkpoint actor.
 class LogReadActor final : public Actor {
  public:
   LogReadActor(const ActorContext& context, FileSystem& files, FormatUpgrader upgrader)

@@ -4,23 +4,24 @@ namespace tessdb {
 namespace {
 
 // A node whose port refuses connections may run behind a firewall, so it votes too.
-std::optional<Member> choose_absent_voter(const ViewDraft& draft, NodeId node) {
-  const ClusterFacts& facts = draft.get_facts();
-  const View& view = facts.get_view();
-  const NodeFacts& known = facts.get_node(node);
+std::optional<Member> choose_absent_voter(const ViewBuilder& builder, NodeId node) {
+  const PeerReportSet& peer_reports = builder.get_peer_reports();
+  const View& view = peer_reports.get_view();
+  const PeerState& known = peer_reports.get_node(node);
   const Member* voter = find_voter(view, node);
   // A new vote would keep the live nodes from admitting the successor of the arbitrator. But the
   // only live node needs one to drop the arbitrator, and a copy needs commits.
-  const bool awaits_copy = list_live_nodes(view).size() == 1 &&
-                           facts.find_log_state({node, known.incarnation}) == LogState::kUnusable;
-  if (!draft.can_arbitrator_witness() && !awaits_copy &&
+  const bool awaits_copy =
+      list_live_nodes(view).size() == 1 &&
+      peer_reports.find_log_state({node, known.incarnation}) == LogState::kUnusable;
+  if (!builder.can_arbitrator_witness() && !awaits_copy &&
       (voter == nullptr || !is_arbitrator_witness(view))) {
     return std::nullopt;
   }
   if (known.report != nullptr) {
     return Member{node, known.incarnation};
   }
-  if (facts.get_recovery_evidence().declared_stopped[node.value]) {
+  if (peer_reports.get_recovery_evidence().declared_stopped[node.value]) {
     return std::nullopt;
   }
   if (voter != nullptr) {
@@ -34,29 +35,30 @@ std::optional<Member> choose_absent_voter(const ViewDraft& draft, NodeId node) {
 }
 
 // Otherwise the absent voters may be the only nodes that can admit the arbitrator's successor.
-bool are_live_nodes_a_quorum(const ViewDraft& draft) {
-  View next = draft.get_next_view();
+bool are_live_nodes_a_quorum(const ViewBuilder& builder) {
+  View next = builder.get_next_view();
   next.absent_voters.clear();
-  return get_quorum_value(
-      next, [&](Member voter) { return voter.node != kArbitratorId && draft.is_connected(voter); });
+  return get_quorum_value(next, [&](Member voter) {
+    return voter.node != kArbitratorId && builder.is_connected(voter);
+  });
 }
 
 }  // namespace
 
-std::vector<Member> choose_absent_voters(const ViewDraft& draft) {
-  if (draft.is_arbitrator_resigning() && are_live_nodes_a_quorum(draft)) {
+std::vector<Member> choose_absent_voters(const ViewBuilder& builder) {
+  if (builder.is_arbitrator_resigning() && are_live_nodes_a_quorum(builder)) {
     return {};
   }
-  const View& next = draft.get_next_view();
+  const View& next = builder.get_next_view();
   std::vector<Member> voters;
-  for (const NodeId node : draft.get_facts().get_view().topology.list_members()) {
+  for (const NodeId node : builder.get_peer_reports().get_view().topology.list_members()) {
     const GroupView& group = next.get_group(node);
     if (!next.topology.is_member(node) || group.is_vacant() ||
         find_member(group.live, node) != nullptr ||
         find_member(next.drained_processes, node) != nullptr) {
       continue;
     }
-    if (const std::optional<Member> voter = choose_absent_voter(draft, node)) {
+    if (const std::optional<Member> voter = choose_absent_voter(builder, node)) {
       voters.push_back(*voter);
     }
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/membership/view_draft.h"
+#include "cluster/membership/view_builder.h"
 
 namespace tessdb {
 
@@ -8,6 +8,6 @@ namespace tessdb {
 // the replicas that are not live, except those that were drained or declared stopped. An arbitrator
 // that resigns releases them all, so that the live nodes alone can admit its successor. Call it
 // after all changes of the live nodes.
-std::vector<Member> choose_absent_voters(const ViewDraft& draft);
+std::vector<Member> choose_absent_voters(const ViewBuilder& builder);
 
 }  // namespace tessdb

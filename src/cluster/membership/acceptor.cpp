@@ -22,7 +22,7 @@ void Acceptor::handle_message(const Message& message, TimePoint now) {
   dispatch_message<EpochAnnouncement>(message, [&](const EpochAnnouncement& announcement) {
     record_watermark(announcement.watermark);
   });
-  if (message.sender == Endpoint{context_.self.node, kVoterStoreLane}) {
+  if (message.sender == Endpoint{context_.self.node, kVoterStoreActor}) {
     dispatch_message<VoterStateLoaded>(
         message, [&](VoterStateLoaded& loaded) { handle_loaded(loaded, now); });
     dispatch_message<VoterStateSaved>(
@@ -38,7 +38,7 @@ TimePoint Acceptor::poll(TimePoint now) {
     return retry_time_;
   }
   is_store_busy_ = true;
-  const Endpoint store{context_.self.node, kVoterStoreLane};
+  const Endpoint store{context_.self.node, kVoterStoreActor};
   first_save_time_ = std::min(first_save_time_, now);
   if (is_loaded_) {
     is_dirty_ = false;

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 #include "cluster/membership/voter_store.h"
 #include "testing/sim_kernel/log_capture.h"
 
@@ -21,7 +21,7 @@ class AcceptorActor final : public Actor {
 };
 
 std::unique_ptr<Actor> create_voter_actor(const ActorContext& context, FileSystem& file_system) {
-  if (context.self.lane == kVoterStoreLane) {
+  if (context.self.actor_index == kVoterStoreActor) {
     return std::make_unique<VoterStore>(context, file_system);
   }
   return std::make_unique<AcceptorActor>(context);
@@ -53,7 +53,7 @@ class AcceptorTest : public testing::Test {
   }
 
   void start_process() {
-    simulation_.start_process(kArbitratorId, {kControlLane, kVoterStoreLane}, create_voter_actor);
+    simulation_.start_process(kArbitratorId, {kControlActor, kVoterStoreActor}, create_voter_actor);
     run_for(20ms);
   }
 
@@ -73,7 +73,7 @@ class AcceptorTest : public testing::Test {
 
   sim::Simulation simulation_{{}, 1};
   sim::LogCapture log_capture_{simulation_, spdlog::level::off};
-  View view_ = TestFacts(1, 2).get_view();
+  View view_ = TestPeerReports(1, 2).get_view();
   std::vector<ViewVote> votes_;
   bool is_recovery_ = true;  // Of the requested ballots.
 };
@@ -138,7 +138,7 @@ TEST_F(AcceptorTest, CrashLoopKeepsTheRightToVote) {
 }
 
 TEST_F(AcceptorTest, StateOfAnUnsupportedVersionEndsTheProcess) {
-  View view = TestFacts(1, 2).get_view();
+  View view = TestPeerReports(1, 2).get_view();
   ++view.number.value;
   ++view.active_version.value;
   get_acceptor().record_chosen({view, "finalized"});

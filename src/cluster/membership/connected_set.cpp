@@ -15,15 +15,17 @@ struct Conflict {
 
 class ConnectedSetSelector {
  public:
-  explicit ConnectedSetSelector(const ClusterFacts& facts)
-      : facts_(facts), view_(facts.get_view()), health_(view_.topology.get_node_count() + 1) {}
+  explicit ConnectedSetSelector(const PeerReportSet& peer_reports)
+      : peer_reports_(peer_reports),
+        view_(peer_reports.get_view()),
+        health_(view_.topology.get_node_count() + 1) {}
 
   std::vector<NodeHealth> select_nodes() && {
     for (const GroupView& group : view_.groups) {
       initialize_health(group.live);
       initialize_health(group.suspended);
     }
-    const Member arbitrator = facts_.get_arbitrator();
+    const Member arbitrator = peer_reports_.get_arbitrator();
     if (arbitrator == view_.arbitrator) {
       initialize_health({arbitrator});
     } else {
@@ -33,7 +35,7 @@ class ConnectedSetSelector {
       collect_suspicions(member);
     }
     collect_suspicions(arbitrator);
-    for (const NodeId replica : facts_.list_returning_replicas()) {
+    for (const NodeId replica : peer_reports_.list_returning_replicas()) {
       collect_broken_links(replica);
     }
     while (const std::optional<NodeId> suspect = choose_suspect()) {
@@ -49,12 +51,12 @@ class ConnectedSetSelector {
   void initialize_health(const std::vector<Member>& members) {
     for (const Member member : members) {
       NodeHealth& health = health_[member.node.value];
-      if (facts_.has_lost_memory(member) || facts_.awaits_successor(member)) {
+      if (peer_reports_.has_lost_memory(member) || peer_reports_.awaits_successor(member)) {
         health.fault = Fault::kStopped;
-      } else if (facts_.is_promotion_stalled(member)) {
+      } else if (peer_reports_.is_promotion_stalled(member)) {
         health.fault = Fault::kUnreachable;
       } else {
-        health.is_connected = facts_.find_report(member) != nullptr;
+        health.is_connected = peer_reports_.find_report(member) != nullptr;
       }
     }
   }
@@ -63,7 +65,7 @@ class ConnectedSetSelector {
     if (!health_[reporter.node.value].is_connected) {
       return;
     }
-    const NodeReport& report = *facts_.find_report(reporter);
+    const NodeReport& report = *peer_reports_.find_report(reporter);
     for (const Suspicion& suspicion : report.suspicions) {
       // To a node that loses packets, healthy peers are often silent for a moment.
       const bool is_lossy_peer =
@@ -95,7 +97,7 @@ class ConnectedSetSelector {
   void collect_broken_links(NodeId replica) {
     for (const Member member : list_live_nodes(view_)) {
       // Its own report is newer than its start, unlike the suspicions of the others.
-      const NodeReport& report = *facts_.get_node(replica).report;
+      const NodeReport& report = *peer_reports_.get_node(replica).report;
       if (health_[member.node.value].is_connected &&
           (has_suspicion(report, member.node, Fault::kUnreachable) ||
            has_suspicion(report, member.node, Fault::kStopped))) {
@@ -108,7 +110,7 @@ class ConnectedSetSelector {
   [[nodiscard]] bool is_link_used(Member first, Member second) const {
     const auto [lower, higher] = std::minmax(first, second);
     return lower.node != kArbitratorId ||
-           contains_member(view_.get_group(higher.node).witnesses, facts_.get_arbitrator());
+           contains_member(view_.get_group(higher.node).witnesses, peer_reports_.get_arbitrator());
   }
 
   [[nodiscard]] bool shares_ack_set(Member first, Member second) const {
@@ -143,17 +145,17 @@ class ConnectedSetSelector {
                             find_member(group.bad_disks, node) != nullptr, node != view_.leader,
                             node};
       const std::optional<Member> candidate =
-          facts_.find_promotion_candidate(view_.topology.get_group(node));
+          peer_reports_.find_promotion_candidate(view_.topology.get_group(node));
       const auto lacks_link = [&](Member other) {
         return other.node != node && health_[other.node.value].is_connected &&
-               facts_.is_link_broken(candidate.value().node, other.node);
+               peer_reports_.is_link_broken(candidate.value().node, other.node);
       };
       const bool has_better_candidate =
           candidate &&
           (conflict.reporter == kArbitratorId || conflict.reporter == view_.leader ||
            std::ranges::none_of(list_live_nodes(view_), lacks_link)) &&
-          std::ranges::count(facts_.get_node(conflict.reporter).report->suspicions, *candidate,
-                             &Suspicion::suspect) == 0;
+          std::ranges::count(peer_reports_.get_node(conflict.reporter).report->suspicions,
+                             *candidate, &Suspicion::suspect) == 0;
       if ((has_live_peer || has_better_candidate) && (!best || *best < rank)) {
         best = rank;
       }
@@ -173,7 +175,7 @@ class ConnectedSetSelector {
     });
   }
 
-  const ClusterFacts& facts_;
+  const PeerReportSet& peer_reports_;
   const View& view_;
   std::vector<NodeHealth> health_;
   std::vector<Conflict> conflicts_;
@@ -181,8 +183,8 @@ class ConnectedSetSelector {
 
 }  // namespace
 
-std::vector<NodeHealth> select_connected_set(const ClusterFacts& facts) {
-  return ConnectedSetSelector(facts).select_nodes();
+std::vector<NodeHealth> select_connected_set(const PeerReportSet& peer_reports) {
+  return ConnectedSetSelector(peer_reports).select_nodes();
 }
 
 }  // namespace tessdb

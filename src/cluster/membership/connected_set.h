@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/membership/cluster_facts.h"
+#include "cluster/membership/peer_report_set.h"
 
 namespace tessdb {
 
@@ -14,6 +14,6 @@ struct NodeHealth {
 // Selects listed data nodes among which no suspicion remains, keeping a copy of every group that
 // has one. Of nodes that suspect each other, the one with the most suspicions against it is left
 // out. The arbitrator is never left out. The result is indexed by NodeId.
-std::vector<NodeHealth> select_connected_set(const ClusterFacts& facts);
+std::vector<NodeHealth> select_connected_set(const PeerReportSet& peer_reports);
 
 }  // namespace tessdb

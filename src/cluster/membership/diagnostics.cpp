@@ -8,29 +8,29 @@ namespace tessdb {
 namespace {
 
 // A declaration cannot replace the last disk of a group, and an empty disk does not either.
-bool has_process_of_each_group(const ClusterFacts& facts) {
+bool has_process_of_each_group(const PeerReportSet& peer_reports) {
   std::set<GroupId> groups;
-  for (const GroupId group : list_offline_groups(facts.get_view())) {
-    if (!facts.get_view().groups[group.value].has_ack_set()) {
+  for (const GroupId group : list_offline_groups(peer_reports.get_view())) {
+    if (!peer_reports.get_view().groups[group.value].has_ack_set()) {
       groups.insert(group);
     }
   }
-  for (const Member process : facts.get_processes()) {
-    if (process.node != kArbitratorId && !facts.find_report(process)->has_replaced_disk) {
-      groups.insert(facts.get_view().topology.get_group(process.node));
+  for (const Member process : peer_reports.get_processes()) {
+    if (process.node != kArbitratorId && !peer_reports.find_report(process)->has_replaced_disk) {
+      groups.insert(peer_reports.get_view().topology.get_group(process.node));
     }
   }
   // The view also has an entry for each retired group.
-  const Topology& topology = facts.get_view().topology;
+  const Topology& topology = peer_reports.get_view().topology;
   return std::ranges::all_of(topology.list_groups(), [&](GroupId group) {
     return groups.contains(group) || topology.list_partitions(group).empty();
   });
 }
 
-Blocker describe_silent_witnesses(const ClusterFacts& facts) {
-  const View& view = facts.get_view();
+Blocker describe_silent_witnesses(const PeerReportSet& peer_reports) {
+  const View& view = peer_reports.get_view();
   for (const Member node : list_live_nodes(view)) {
-    const NodeReport* report = facts.find_report(node);
+    const NodeReport* report = peer_reports.find_report(node);
     for (const Member witness : view.get_group(node.node).witnesses) {
       if (report != nullptr && (has_suspicion(*report, witness.node, Fault::kUnreachable) ||
                                 has_suspicion(*report, witness.node, Fault::kStopped))) {
@@ -38,7 +38,7 @@ Blocker describe_silent_witnesses(const ClusterFacts& facts) {
                 {witness.node},
                 /*allows_declaration=*/true};
       }
-      if (const NodeReport* own = facts.find_report(witness);
+      if (const NodeReport* own = peer_reports.find_report(witness);
           own != nullptr && own->replication.has_bad_witness_disk) {
         return {
             fmt::format(
@@ -49,18 +49,20 @@ Blocker describe_silent_witnesses(const ClusterFacts& facts) {
       }
     }
   }
-  const auto has_answered = [&](Member member) { return facts.find_report(member) != nullptr; };
+  const auto has_answered = [&](Member member) {
+    return peer_reports.find_report(member) != nullptr;
+  };
   for (const GroupId id : view.topology.list_groups()) {
     const GroupView& group = view.groups[id.value];
     std::vector<NodeId> awaited_nodes;
     for (const Member witness : group.witnesses) {
-      if (!facts.has_lost_memory(witness)) {
+      if (!peer_reports.has_lost_memory(witness)) {
         awaited_nodes.push_back(witness.node);
       }
     }
     if (!awaited_nodes.empty() && std::ranges::none_of(group.get_ack_set(), has_answered)) {
       return {fmt::format("only the witnesses of group {} may have its last commits", id),
-              std::move(awaited_nodes), has_process_of_each_group(facts)};
+              std::move(awaited_nodes), has_process_of_each_group(peer_reports)};
     }
   }
   return {};
@@ -81,29 +83,31 @@ std::string describe_processes(const std::vector<NodeId>& nodes) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-Blocker describe_missing_quorum(const ClusterFacts& facts) {
-  const Responders responders = facts.get_responders();
-  Blocker blocker{fmt::format("no quorum of view {} is reachable", facts.get_view().number)};
-  blocker.allows_declaration = has_process_of_each_group(facts);
-  for (const Member voter : list_unsealed_voters(facts.get_view())) {
+Blocker describe_missing_quorum(const PeerReportSet& peer_reports) {
+  const Responders responders = peer_reports.get_responders();
+  Blocker blocker{fmt::format("no quorum of view {} is reachable", peer_reports.get_view().number)};
+  blocker.allows_declaration = has_process_of_each_group(peer_reports);
+  for (const Member voter : list_unsealed_voters(peer_reports.get_view())) {
     if (responders.contains(voter.node)) {
       continue;
     }
     blocker.awaited_nodes.push_back(voter.node);
-    if (facts.get_node(voter.node).report != nullptr) {
+    if (peer_reports.get_node(voter.node).report != nullptr) {
       blocker.reason += fmt::format("; node {} restarted without its voter state", voter.node);
     }
   }
-  const auto is_running = [&](NodeId node) { return facts.get_node(node).report != nullptr; };
+  const auto is_running = [&](NodeId node) {
+    return peer_reports.get_node(node).report != nullptr;
+  };
   const auto has_restarted = [&](Member live) -> bool {
     return responders.unverified[live.node.value];
   };
   // If every voter runs, only an absent process can know a later view: see is_recovery_quorum. The
   // disk of the only live node may be an old copy, so its recovery waits for the absent disks too.
   if (std::ranges::all_of(blocker.awaited_nodes, is_running) ||
-      (is_single_node_cluster(facts.get_view()) &&
-       has_restarted(list_live_nodes(facts.get_view()).front()))) {
-    for (const NodeId node : facts.get_view().topology.list_members()) {
+      (is_single_node_cluster(peer_reports.get_view()) &&
+       has_restarted(list_live_nodes(peer_reports.get_view()).front()))) {
+    for (const NodeId node : peer_reports.get_view().topology.list_members()) {
       if (!is_running(node) && std::ranges::count(blocker.awaited_nodes, node) == 0) {
         blocker.awaited_nodes.push_back(node);
       }
@@ -112,10 +116,10 @@ Blocker describe_missing_quorum(const ClusterFacts& facts) {
   return blocker;
 }
 
-Blocker describe_unsynced_votes(const ClusterFacts& facts) {
+Blocker describe_unsynced_votes(const PeerReportSet& peer_reports) {
   std::vector<NodeId> nodes;
-  for (const Member voter : list_voters(facts.get_view())) {
-    if (const NodeReport* report = facts.get_node(voter.node).report;
+  for (const Member voter : list_voters(peer_reports.get_view())) {
+    if (const NodeReport* report = peer_reports.get_node(voter.node).report;
         report != nullptr && report->cannot_sync_votes) {
       nodes.push_back(voter.node);
     }
@@ -129,9 +133,9 @@ Blocker describe_unsynced_votes(const ClusterFacts& facts) {
           nodes};
 }
 
-Blocker describe_unavailable_groups(const ClusterFacts& facts) {
-  for (const GroupView& group : facts.get_view().groups) {
-    if (facts.get_view().is_discarding_epochs && facts.lacks_working_disk(group)) {
+Blocker describe_unavailable_groups(const PeerReportSet& peer_reports) {
+  for (const GroupView& group : peer_reports.get_view().groups) {
+    if (peer_reports.get_view().is_discarding_epochs && peer_reports.lacks_working_disk(group)) {
       const NodeId node = group.live.front().node;
       return {fmt::format("the declaration waits for the disk of node {}; repair that disk, or "
                           "start another node of its group with an empty data directory",
@@ -139,9 +143,9 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
               {node}};
     }
   }
-  if (has_single_counted_disk(facts.get_view()) &&
-      facts.get_node(kArbitratorId).report == nullptr) {
-    const std::vector<GroupView>& groups = facts.get_view().groups;
+  if (has_single_counted_disk(peer_reports.get_view()) &&
+      peer_reports.get_node(kArbitratorId).report == nullptr) {
+    const std::vector<GroupView>& groups = peer_reports.get_view().groups;
     // No offline group returns while the only serving one waits for its witness.
     const auto waiting_group = std::ranges::find_if(groups, [](const GroupView& group) {
       return group.has_ack_set() && group.is_witnessed_by_arbitrator();
@@ -155,10 +159,12 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   }
   Blocker blocker;
   std::vector<GroupId> groups;
-  for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
-    const std::vector<NodeId> survivors = facts.list_possible_survivors(group);
-    const auto is_absent = [&](NodeId node) { return facts.get_node(node).report == nullptr; };
-    if (is_quorum_group(facts.get_view().groups[group.value]) &&
+  for (GroupId group; group.value < peer_reports.get_view().topology.group_count; ++group.value) {
+    const std::vector<NodeId> survivors = peer_reports.list_possible_survivors(group);
+    const auto is_absent = [&](NodeId node) {
+      return peer_reports.get_node(node).report == nullptr;
+    };
+    if (is_quorum_group(peer_reports.get_view().groups[group.value]) &&
         std::ranges::all_of(survivors, is_absent)) {
       groups.push_back(group);
       blocker.awaited_nodes.insert(blocker.awaited_nodes.end(), survivors.begin(), survivors.end());
@@ -166,10 +172,10 @@ Blocker describe_unavailable_groups(const ClusterFacts& facts) {
   }
   if (!groups.empty()) {
     blocker.reason = fmt::format("no replica of group {} is reachable", fmt::join(groups, ", "));
-    blocker.allows_declaration = has_process_of_each_group(facts);
+    blocker.allows_declaration = has_process_of_each_group(peer_reports);
     return blocker;
   }
-  return describe_silent_witnesses(facts);
+  return describe_silent_witnesses(peer_reports);
 }
 
 std::string describe_return(const View& view, NodeId node, const NodeReport& report) {

@@ -2,7 +2,7 @@
 
 // Explanations for the operator.
 
-#include "cluster/membership/cluster_facts.h"
+#include "cluster/membership/peer_report_set.h"
 #include "protocol/admin_messages.h"
 
 namespace tessdb {
@@ -11,13 +11,13 @@ namespace tessdb {
 std::string describe_processes(const std::vector<NodeId>& nodes);
 
 // Names the voters that have not answered, or that have restarted without their voter state.
-Blocker describe_missing_quorum(const ClusterFacts& facts);
+Blocker describe_missing_quorum(const PeerReportSet& peer_reports);
 
 // For a view change that does not complete. The reason is empty if every voter's disk works.
-Blocker describe_unsynced_votes(const ClusterFacts& facts);
+Blocker describe_unsynced_votes(const PeerReportSet& peer_reports);
 
 // Names the nodes that may still hold the rows of a group of which no replica answers.
-Blocker describe_unavailable_groups(const ClusterFacts& facts);
+Blocker describe_unavailable_groups(const PeerReportSet& peer_reports);
 
 // Returns why the sealed group of `node` has not returned with that node, whose report is `report`.
 std::string describe_return(const View& view, NodeId node, const NodeReport& report);

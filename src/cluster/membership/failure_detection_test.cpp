@@ -4,7 +4,7 @@
 #include "cluster/membership/flap_damper.h"
 #include "cluster/membership/peer_table.h"
 #include "cluster/membership/slowness_detector.h"
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 
 namespace tessdb {
 namespace {
@@ -102,20 +102,20 @@ TEST(FlapDamperTest, DoublesTheDelayUntilTheNodeIsStable) {
 // The table of node 1 in a cluster of two nodes.
 class PeerTableTest : public testing::Test {
  protected:
-  PeerTableTest() { peers_.install_view(facts_.get_view(), kStart); }
+  PeerTableTest() { peers_.install_view(peer_reports_.get_view(), kStart); }
 
   ClusterConfig config_;
-  TestFacts facts_{1, 2};
-  PeerTable peers_{config_, facts_.get_member(1)};
-  Member peer_ = facts_.get_member(2);
+  TestPeerReports peer_reports_{1, 2};
+  PeerTable peers_{config_, peer_reports_.get_member(1)};
+  Member peer_ = peer_reports_.get_member(2);
   Member other_process_{peer_.node, Incarnation{999}};
 };
 
 TEST_F(PeerTableTest, OnlyAReplyAfterTheViewProvesARestart) {
   peers_.record_reply(other_process_, kStart - 1ms, kStart - 1ms);
-  EXPECT_FALSE(peers_.collect_facts(kStart).has_lost_memory(peer_));
+  EXPECT_FALSE(peers_.collect_peer_reports(kStart).has_lost_memory(peer_));
   peers_.record_reply(other_process_, kStart + 1ms, kStart + 1ms);
-  EXPECT_TRUE(peers_.collect_facts(kStart).has_lost_memory(peer_));
+  EXPECT_TRUE(peers_.collect_peer_reports(kStart).has_lost_memory(peer_));
 }
 
 TEST_F(PeerTableTest, SecondProcessCannotDisplaceALiveNode) {
@@ -124,12 +124,12 @@ TEST_F(PeerTableTest, SecondProcessCannotDisplaceALiveNode) {
   peers_.record_report(other_process_, heartbeat, kStart);
   EXPECT_EQ(peers_.get_peer(peer_.node).incarnation, peer_.incarnation);
   EXPECT_FALSE(peers_.get_peer(peer_.node).report.is_draining);
-  EXPECT_FALSE(plan_view(peers_.collect_facts(kStart)).has_value());
+  EXPECT_FALSE(plan_view(peers_.collect_peer_reports(kStart)).has_value());
 }
 
 TEST_F(PeerTableTest, QuorumEvidenceDatesFromTheProbe) {
   EXPECT_EQ(peers_.get_quorum_time(kStart), TimePoint::min());
-  peers_.record_reply(facts_.get_member(0), kStart + 1s, kStart + 1s);
+  peers_.record_reply(peer_reports_.get_member(0), kStart + 1s, kStart + 1s);
   peers_.record_reply(other_process_, kStart + 2s, kStart + 2s);
   EXPECT_EQ(peers_.get_quorum_time(kStart + 9s), kStart + 1s);
 }

@@ -8,14 +8,14 @@ namespace tessdb {
 namespace {
 
 // Returns std::nullopt until every group has started its term, or is sealed.
-std::optional<Epoch> find_last_entered_epoch(const ClusterFacts& facts) {
-  Epoch epoch = get_first_epoch(facts.get_view());
-  for (const GroupView& group : facts.get_view().groups) {
+std::optional<Epoch> find_last_entered_epoch(const PeerReportSet& peer_reports) {
+  Epoch epoch = get_first_epoch(peer_reports.get_view());
+  for (const GroupView& group : peer_reports.get_view().groups) {
     if (group.seal) {
       epoch = std::max({epoch, group.seal->epoch, group.seal->resume_epoch});
     }
     for (const Member member : group.live) {
-      const WorkerReport& report = facts.get_replication_report(member);
+      const WorkerReport& report = peer_reports.get_replication_report(member);
       if (group.is_offline() || !report.is_started) {
         return std::nullopt;
       }
@@ -26,13 +26,13 @@ std::optional<Epoch> find_last_entered_epoch(const ClusterFacts& facts) {
 }
 
 // Precondition: find_last_entered_epoch has a result.
-ForkBounds collect_fork_bounds(const ClusterFacts& facts, const HistoryFork& fork) {
-  const View& view = facts.get_view();
+ForkBounds collect_fork_bounds(const PeerReportSet& peer_reports, const HistoryFork& fork) {
+  const View& view = peer_reports.get_view();
   // It replaces what a group cannot report. The other groups limit it, because it may have come
   // from the leader of the other history.
   Epoch watermark;
-  for (const Member process : facts.get_processes()) {
-    if (const Epoch reported = facts.find_report(process)->watermark;
+  for (const Member process : peer_reports.get_processes()) {
+    if (const Epoch reported = peer_reports.find_report(process)->watermark;
         !may_have_discarded_log(view, process.node) && reported.generation == fork.generation) {
       watermark = std::max(watermark, reported);
     }
@@ -42,7 +42,7 @@ ForkBounds collect_fork_bounds(const ClusterFacts& facts, const HistoryFork& for
     const bool has_recent_seal = group.is_sealed() && group.seal.value().epoch > watermark;
     ForkBounds own = has_recent_seal ? kUnknownForkBounds : ForkBounds{};
     for (const Member member : group.live) {
-      own.merge(facts.get_replication_report(member).fork_bounds);
+      own.merge(peer_reports.get_replication_report(member).fork_bounds);
     }
     if (own.last_common_epoch == Epoch{}) {
       own.last_common_epoch = watermark;
@@ -57,11 +57,11 @@ ForkBounds collect_fork_bounds(const ClusterFacts& facts, const HistoryFork& for
   return bounds;
 }
 
-std::ptrdiff_t count_disks(const ClusterFacts& facts, const GroupView& group,
+std::ptrdiff_t count_disks(const PeerReportSet& peer_reports, const GroupView& group,
                            KeptEpochState state) {
   return std::ranges::count_if(group.list_counted_disks(), [&](Member member) {
-    const NodeReport* report = facts.find_report(member);
-    if (report == nullptr || report->view != facts.get_view().number) {
+    const NodeReport* report = peer_reports.find_report(member);
+    if (report == nullptr || report->view != peer_reports.get_view().number) {
       return state == KeptEpochState::kPending;
     }
     // A bad disk may stay pending forever.
@@ -71,15 +71,15 @@ std::ptrdiff_t count_disks(const ClusterFacts& facts, const GroupView& group,
 }
 
 // A seal or a repaired disk can leave a group without a way to restore `kept`.
-Epoch raise_kept_epoch(const ClusterFacts& facts, Epoch kept) {
+Epoch raise_kept_epoch(const PeerReportSet& peer_reports, Epoch kept) {
   Epoch epoch = kept;
-  for (const GroupView& group : facts.get_view().groups) {
+  for (const GroupView& group : peer_reports.get_view().groups) {
     if (group.seal) {
       epoch = std::max({epoch, group.seal->epoch, group.seal->resume_epoch});
     }
-    if (count_disks(facts, group, KeptEpochState::kPassed) > 0 &&
-        count_disks(facts, group, KeptEpochState::kRestorable) == 0 &&
-        count_disks(facts, group, KeptEpochState::kPending) == 0) {
+    if (count_disks(peer_reports, group, KeptEpochState::kPassed) > 0 &&
+        count_disks(peer_reports, group, KeptEpochState::kRestorable) == 0 &&
+        count_disks(peer_reports, group, KeptEpochState::kPending) == 0) {
       epoch = std::max(epoch, Epoch{kept.generation, kept.number + 1});
     }
   }
@@ -94,27 +94,27 @@ bool keeps_only_common_epochs(const View& view) {
 }
 
 // Any data node may have served through a declaration of its own, even if it is no quorum.
-void record_declaration(const ClusterFacts& facts, View& next) {
+void record_declaration(const PeerReportSet& peer_reports, View& next) {
   const auto is_declared = [&](NodeId node) -> bool {
-    return facts.get_recovery_evidence().declared_stopped[node.value];
+    return peer_reports.get_recovery_evidence().declared_stopped[node.value];
   };
-  if (facts.may_discard_views() ||
-      std::ranges::any_of(facts.get_view().topology.list_members(), is_declared)) {
+  if (peer_reports.may_discard_views() ||
+      std::ranges::any_of(peer_reports.get_view().topology.list_members(), is_declared)) {
     next.declaration_views.push_back(next.number);
   }
 }
 
-void plan_discarded_epochs(ViewDraft& draft) {
-  const ClusterFacts& facts = draft.get_facts();
-  View& next = draft.get_next_view();
-  record_declaration(facts, next);
-  if (facts.may_discard_views()) {
+void plan_discarded_epochs(ViewBuilder& builder) {
+  const PeerReportSet& peer_reports = builder.get_peer_reports();
+  View& next = builder.get_next_view();
+  record_declaration(peer_reports, next);
+  if (peer_reports.may_discard_views()) {
     if (!std::exchange(next.is_discarding_epochs, true)) {
-      next.forks.push_back({next.get_generation(), facts.get_view().number, next.number});
+      next.forks.push_back({next.get_generation(), peer_reports.get_view().number, next.number});
     }
-    for (const NodeId node : facts.get_view().topology.list_processes()) {
-      if ((facts.get_node(node).report == nullptr ||
-           facts.get_recovery_evidence().declared_stopped[node.value]) &&
+    for (const NodeId node : peer_reports.get_view().topology.list_processes()) {
+      if ((peer_reports.get_node(node).report == nullptr ||
+           peer_reports.get_recovery_evidence().declared_stopped[node.value]) &&
           std::ranges::count(next.excluded_processes, node) == 0) {
         next.excluded_processes.push_back(node);
       }
@@ -130,17 +130,18 @@ void plan_discarded_epochs(ViewDraft& draft) {
   // The copy of an admitted node is of the epoch after the kept one.
   if (next.last_kept_epoch && std::ranges::any_of(list_live_nodes(next), [&](Member member) {
         return !next.get_group(member.node).is_promoting &&
-               !contains_member(facts.get_view().get_group(member.node).live, member);
+               !contains_member(peer_reports.get_view().get_group(member.node).live, member);
       })) {
     ++next.last_kept_epoch->number;
   }
-  if (!next.is_discarding_epochs || draft.has_cause()) {
+  if (!next.is_discarding_epochs || builder.has_cause()) {
     return;
   }
-  std::optional<Epoch> kept = next.last_kept_epoch ? raise_kept_epoch(facts, *next.last_kept_epoch)
-                                                   : find_last_entered_epoch(facts);
+  std::optional<Epoch> kept = next.last_kept_epoch
+                                  ? raise_kept_epoch(peer_reports, *next.last_kept_epoch)
+                                  : find_last_entered_epoch(peer_reports);
   if (const HistoryFork* fork = find_open_fork(next); kept && fork != nullptr && !fork->bounds) {
-    const ForkBounds bounds = collect_fork_bounds(facts, *fork);
+    const ForkBounds bounds = collect_fork_bounds(peer_reports, *fork);
     if (bounds.has_other_view) {
       kept = bounds.last_common_epoch.generation == fork->generation ? bounds.last_common_epoch
                                                                      : get_last_restart_epoch(next);
@@ -148,7 +149,7 @@ void plan_discarded_epochs(ViewDraft& draft) {
     next.forks.back().bounds = bounds;
   }
   if (kept && std::exchange(next.last_kept_epoch, kept) != kept) {
-    draft.add_cause(fmt::format("the generation ends with epoch {}", *kept));
+    builder.add_cause(fmt::format("the generation ends with epoch {}", *kept));
   }
 }
 
@@ -163,22 +164,22 @@ void close_fork(View& next, Epoch watermark, Epoch restart_epoch) {
   }
 }
 
-bool is_kept_epoch_synced(const ClusterFacts& facts) {
-  const std::optional<Epoch>& kept = facts.get_view().last_kept_epoch;
+bool is_kept_epoch_synced(const PeerReportSet& peer_reports) {
+  const std::optional<Epoch>& kept = peer_reports.get_view().last_kept_epoch;
   // Waiting would not help then. The recovery falls back to the watermark if it must.
-  if (kept && keeps_only_common_epochs(facts.get_view()) &&
-      (kept->generation < facts.get_view().get_generation() ||
-       raise_kept_epoch(facts, *kept) != *kept)) {
+  if (kept && keeps_only_common_epochs(peer_reports.get_view()) &&
+      (kept->generation < peer_reports.get_view().get_generation() ||
+       raise_kept_epoch(peer_reports, *kept) != *kept)) {
     return true;
   }
-  return kept && raise_kept_epoch(facts, *kept) == *kept &&
-         std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
+  return kept && raise_kept_epoch(peer_reports, *kept) == *kept &&
+         std::ranges::all_of(peer_reports.get_view().groups, [&](const GroupView& group) {
            if (group.is_offline()) {
              return group.seal.value().state != SealState::kSealing;
            }
            return group.primaries.empty() ||
-                  (count_disks(facts, group, KeptEpochState::kRestorable) > 0 &&
-                   count_disks(facts, group, KeptEpochState::kPending) == 0);
+                  (count_disks(peer_reports, group, KeptEpochState::kRestorable) > 0 &&
+                   count_disks(peer_reports, group, KeptEpochState::kPending) == 0);
          });
 }
 

@@ -32,7 +32,7 @@ void LinkProber::handle_message(const Message& message) {
   // A worker that stays in one iteration is busy, which its own ack set judges. Two queries that
   // were queued together look the same, so a reply discounts only one probe.
   dispatch_message<WorkerProgressReply>(message, [&](const WorkerProgressReply& reply) {
-    const auto entry = links_.find({message.sender.node, reply.lane});
+    const auto entry = links_.find({message.sender.node, reply.actor_index});
     const std::int64_t count = reply.progress.iteration_count;
     if (entry != links_.end() && !is_broken(entry->second) &&
         std::exchange(entry->second.iteration_count, count) == count) {
@@ -48,7 +48,7 @@ void LinkProber::install_view(const View& view) {
     const Member* live = find_member(live_nodes_, worker.node);
     // Evidence from before a node became live does not count against it.
     return !view.topology.has_process(worker.node) ||
-           worker.lane >= kFirstWorkerLane + view.topology.get_worker_count(worker.node) ||
+           worker.actor_index >= kFirstWorkerActor + view.topology.get_worker_count(worker.node) ||
            (live == nullptr ? !is_broken(entry.second) : !contains_member(previous, *live)) ||
            (view.live_since[context_.self.node.value] == view.number);
   });
@@ -82,10 +82,11 @@ void LinkProber::send_probes(TimePoint now) {
     const bool was_broken = is_broken(link);
     ++link.unanswered_count;
     if (!is_broken(link)) {
-      context_.transport.send(get_control_endpoint(worker.node), WorkerProgressQuery{worker.lane});
+      context_.transport.send(get_control_endpoint(worker.node),
+                              WorkerProgressQuery{worker.actor_index});
     } else if (!was_broken) {
       spdlog::warn("worker {} of node {} does not answer; check the worker ports and the MTU",
-                   worker.lane - kFirstWorkerLane, worker.node);
+                   worker.actor_index - kFirstWorkerActor, worker.node);
     } else if (link.unanswered_count % kProbesPerConnection == 0) {
       context_.transport.reset_link(worker);  // A new connection has no retransmission backoff.
     }

@@ -177,7 +177,7 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
       get_node_state(view, self_) == NodeState::kJoining && durability_.lacks_watermark();
   report.has_stalled_restore = !has_complete_memory_ &&
                                report.replication.log_state == LogState::kRestoring &&
-                               (disk_lanes_.detect_stall(now) || report.cannot_sync_votes ||
+                               (disk_actors_.detect_stall(now) || report.cannot_sync_votes ||
                                 durability_.is_watermark_sync_overdue(now));
   if (const Epoch durable = durability_.get_epochs().durable;
       std::exchange(durable_epoch_, durable) != durable || !has_complete_memory_) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/durability/control_durability.h"
-#include "cluster/durability/disk_lane_watchdog.h"
+#include "cluster/durability/disk_actor_watchdog.h"
 #include "cluster/membership/flap_damper.h"
 #include "cluster/membership/worker_channel.h"
 #include "protocol/admin_messages.h"
@@ -17,7 +17,7 @@ class LocalReplica {
 
   void handle_message(const Message& message) {
     workers_.handle_message(message);
-    disk_lanes_.handle_message(message);
+    disk_actors_.handle_message(message);
   }
   // Call for every new view. `previous` is absent for the first view of the process.
   void record_view(const std::optional<View>& previous, const View& view, TimePoint now);
@@ -65,7 +65,7 @@ class LocalReplica {
   std::vector<NodeId> group_peers_;
   ControlDurability& durability_;
   WorkerChannel workers_;
-  DiskLaneWatchdog disk_lanes_{context_};
+  DiskActorWatchdog disk_actors_{context_};
   FlapDamper flap_damper_;
   ViewNumber placed_view_;
   ViewNumber installed_view_;

@@ -2,7 +2,7 @@
 // sequence of node reports, and runs the planners on them.
 
 #include "cluster/membership/diagnostics.h"
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 #include "cluster/membership/view_delta.h"
 #include "cluster/membership/voter_file.h"
 #include "common/errors.h"
@@ -27,7 +27,7 @@ void check_voter_file(ByteView input) {
 }
 
 void expand_delta(ByteView input) {
-  static const View view = TestFacts(32, 2).get_view();
+  static const View view = TestPeerReports(32, 2).get_view();
   ViewBroadcast broadcast(view, ChosenView{{view, std::string(4 * kKiB, 'c')}});
   ByteView frames = broadcast.get_frame(/*has_base=*/true);
   ViewDelta delta = decode<ViewDelta>(consume_frame(frames).value().payload).value();
@@ -36,18 +36,18 @@ void expand_delta(ByteView input) {
 }
 
 void plan_views(ByteView input) {
-  TestFacts facts(2, 3);
+  TestPeerReports peer_reports(2, 3);
   Decoder decoder(input);
   while (decoder.is_ok()) {
     const std::uint16_t node = decoder.read<std::uint8_t>() % 7;
-    facts.set_answering(node, decoder.read<bool>());
+    peer_reports.set_answering(node, decoder.read<bool>());
     auto report = decoder.read<NodeReport>();
-    remove_unknown_ids(report, facts.get_view().topology);
-    facts.get_report(node) = std::move(report);
-    describe_missing_quorum(facts.collect_facts());
-    plan_recovery(facts.collect_facts(), GroupId{0});
-    facts.change_view();
-    TESSDB_CHECK(is_well_formed(facts.get_view()));
+    remove_unknown_ids(report, peer_reports.get_view().topology);
+    peer_reports.get_report(node) = std::move(report);
+    describe_missing_quorum(peer_reports.collect_peer_reports());
+    plan_recovery(peer_reports.collect_peer_reports(), GroupId{0});
+    peer_reports.change_view();
+    TESSDB_CHECK(is_well_formed(peer_reports.get_view()));
   }
 }
 

@@ -152,7 +152,7 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
                     .reason = serving_.reason,
                     .has_complete_memory = report.has_complete_memory && has_quorum(now),
                     .has_complete_disk = report.has_complete_disk && has_quorum(now),
-                    .is_draining = intent_.is_draining};
+                    .is_draining = admin_requests_.is_draining};
   fill_takeover_status(report.replication, status);
   if (replica_) {
     replica_->fill_status(status, now);
@@ -193,7 +193,7 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
 }
 
 bool MembershipService::is_peer(Endpoint endpoint) const {
-  return endpoint.lane == kControlLane && endpoint.node != context_.self.node &&
+  return endpoint.actor_index == kControlActor && endpoint.node != context_.self.node &&
          endpoint.node.value < peers_.get_peers().size();
 }
 
@@ -401,13 +401,13 @@ TimePoint MembershipService::update_report(TimePoint now) {
   NodeReport report{.is_voter = acceptor_.is_voter(),
                     .is_empty = !get_view() && !has_data_files_,
                     .has_bad_disk = !acceptor_.get_disk_status().is_ok(),
-                    .is_draining = intent_.is_draining,
+                    .is_draining = admin_requests_.is_draining,
                     .has_lossy_link = heartbeats_.has_lossy_link(),
-                    .declared_stopped = intent_.declared_stopped,
-                    .min_restart_epoch = intent_.min_restart_epoch,
-                    .requested_version = intent_.requested_version};
-  report.site_change = intent_.site_change;
-  report.subscription_term = intent_.subscription_term;
+                    .declared_stopped = admin_requests_.declared_stopped,
+                    .min_restart_epoch = admin_requests_.min_restart_epoch,
+                    .requested_version = admin_requests_.requested_version};
+  report.site_change = admin_requests_.site_change;
+  report.subscription_term = admin_requests_.subscription_term;
   report.has_slow_link = heartbeats_.has_slow_link();
   report.has_stopped_voter = acceptor_.has_stopped_voter();
   report.has_replaced_disk = acceptor_.has_replaced_disk();
@@ -419,9 +419,9 @@ TimePoint MembershipService::update_report(TimePoint now) {
     report.suspicions = peers_.list_suspicions();
     report.has_only_kept_history = joined_discarding_generation_ == get_view()->get_generation();
     view_changer_.fill_report(report);
-    report.placement.desired_nodes = intent_.desired_nodes;
-    if (intent_.placement_view == report.view) {
-      report.placement.changes = intent_.placement_changes;
+    report.placement.desired_nodes = admin_requests_.desired_nodes;
+    if (admin_requests_.placement_view == report.view) {
+      report.placement.changes = admin_requests_.placement_changes;
     }
     report.placement.has_synced_view =
         acceptor_.has_synced_latest_view() &&
@@ -479,7 +479,7 @@ std::string_view MembershipService::find_refusal_reason(TimePoint now) const {
     return "the process belongs to no cluster yet; a new cluster needs `tessdb cluster init`, and "
            "a new node `tessdb cluster reconfigure`";
   }
-  if (intent_.is_terminating) {
+  if (admin_requests_.is_terminating) {
     return "the process is stopping";
   }
   if (get_stop_phase() >= StopPhase::kRefusingRequests) {

@@ -7,7 +7,7 @@
 namespace tessdb {
 
 // What the operator's running commands and the balancer ask of this process.
-struct OperatorIntent {
+struct PendingAdminRequests {
   bool is_draining = false;
   bool is_terminating = false;  // The process refuses requests, because it is about to exit.
   std::vector<Member> declared_stopped;
@@ -35,7 +35,7 @@ class MembershipService final : public Actor {
   TimePoint poll(TimePoint now) override;
 
   // Changes take effect in the next poll.
-  OperatorIntent& get_intent() { return intent_; }
+  PendingAdminRequests& get_admin_requests() { return admin_requests_; }
   // Precondition of both: is_ready().
   void probe_all(TimePoint now) { heartbeats_.probe_all(now); }
   // Installs a chosen view, or the first view of a cluster, and sends it to every process.
@@ -96,7 +96,7 @@ class MembershipService final : public Actor {
   std::optional<LocalReplica> replica_;           // Absent on the arbitrator.
   std::optional<WorkerChannel> witness_workers_;  // Present only on the arbitrator.
   std::optional<View> provisional_view_;
-  OperatorIntent intent_;
+  PendingAdminRequests admin_requests_;
   ServingUpdate serving_;
   bool is_ready_ = false;
   bool has_retired_ = false;

@@ -135,16 +135,16 @@ struct WorkerLinkProbe {
   ByteView padding;
 };
 
-// From a worker to the control thread of a silent peer, about that node's worker at `lane`.
+// From a worker to the control thread of a silent peer, about that node's worker at `actor_index`.
 struct WorkerProgressQuery {
   static constexpr MessageType kType = make_membership_type(17);
-  Lane lane = 0;
+  ActorIndex actor_index = 0;
 };
 
 // Not sent if that worker is stopped.
 struct WorkerProgressReply {
   static constexpr MessageType kType = make_membership_type(18);
-  Lane lane = 0;
+  ActorIndex actor_index = 0;
   ThreadProgress progress;
 };
 

@@ -8,10 +8,10 @@ namespace {
 // Moves one group to its next SealState.
 class OfflinePlanner {
  public:
-  OfflinePlanner(ViewDraft& draft, GroupId group_id)
-      : draft_(draft),
-        facts_(draft.get_facts()),
-        next_(draft.get_next_view()),
+  OfflinePlanner(ViewBuilder& builder, GroupId group_id)
+      : builder_(builder),
+        peer_reports_(builder.get_peer_reports()),
+        next_(builder.get_next_view()),
         group_id_(group_id),
         group_(next_.groups[group_id.value]) {}
 
@@ -36,33 +36,34 @@ class OfflinePlanner {
 
   // Only the leader changes the flag by itself, because proposers reach different replicas.
   void update_catch_up_flag() {
-    if (!group_.is_offline() || (facts_.get_proposer() != facts_.get_view().leader &&
+    if (!group_.is_offline() || (peer_reports_.get_proposer() != peer_reports_.get_view().leader &&
                                  group_.seal.value().term != next_.number)) {
       return;
     }
     Seal& seal = group_.seal.value();
     const auto is_catching_up = [&](NodeId node) {
-      const Member process{node, facts_.get_node(node).incarnation};
-      const NodeReport* report = facts_.get_node(node).report;
-      if (report != nullptr && facts_.awaits_successor(process)) {
+      const Member process{node, peer_reports_.get_node(node).incarnation};
+      const NodeReport* report = peer_reports_.get_node(node).report;
+      if (report != nullptr && peer_reports_.awaits_successor(process)) {
         return !report->has_stalled_restore;
       }
       // Workers confirm their links to a successor only once a view lists it. Waiting requests must
       // not fail in the moment before it serves.
-      if (seal.is_replica_catching_up && facts_.get_replication_report(process).is_at_seal &&
-          draft_.can_store_log(process)) {
+      if (seal.is_replica_catching_up && peer_reports_.get_replication_report(process).is_at_seal &&
+          builder_.can_store_log(process)) {
         return true;
       }
-      const std::optional<LogState> state = facts_.find_log_state(process);
-      return draft_.is_admissible(process) && !facts_.find_report(process)->has_stalled_restore &&
+      const std::optional<LogState> state = peer_reports_.find_log_state(process);
+      return builder_.is_admissible(process) &&
+             !peer_reports_.find_report(process)->has_stalled_restore &&
              (group_.is_promoting || !contains_member(group_.live, process)) &&
              (state.value_or(LogState::kCurrent) == LogState::kCurrent
                   ? seal.is_replica_catching_up
                   : state < LogState::kBlocked);
     };
-    const bool flag = std::ranges::any_of(facts_.get_members(group_id_), is_catching_up);
+    const bool flag = std::ranges::any_of(peer_reports_.get_members(group_id_), is_catching_up);
     if (std::exchange(seal.is_replica_catching_up, flag) != flag) {
-      draft_.add_cause(
+      builder_.add_cause(
           fmt::format("{} replica of group {} is catching up", flag ? "a" : "no", group_id_));
     }
   }
@@ -71,13 +72,13 @@ class OfflinePlanner {
   [[nodiscard]] bool is_serving(const GroupView& group) const {
     return !group.is_offline() && !group.primaries.empty() &&
            std::ranges::all_of(group.live,
-                               [&](Member member) { return draft_.is_connected(member); });
+                               [&](Member member) { return builder_.is_connected(member); });
   }
 
   // A group that is still restoring would report a new term late, and the watermark waits for that.
   [[nodiscard]] bool can_start_term(const GroupView& group) const {
     return is_serving(group) && std::ranges::all_of(group.live, [&](Member member) {
-             return facts_.find_report(member)->has_complete_memory;
+             return peer_reports_.find_report(member)->has_complete_memory;
            });
   }
 
@@ -85,8 +86,8 @@ class OfflinePlanner {
   [[nodiscard]] std::vector<Fault> list_witness_suspicions(Member member) const {
     std::vector<Fault> faults;
     for (const Member witness : group_.witnesses) {
-      if (facts_.find_report(witness) != nullptr && is_live_process(next_, witness)) {
-        const std::vector<Suspicion>& suspicions = facts_.find_report(witness)->suspicions;
+      if (peer_reports_.find_report(witness) != nullptr && is_live_process(next_, witness)) {
+        const std::vector<Suspicion>& suspicions = peer_reports_.find_report(witness)->suspicions;
         const auto suspicion = std::ranges::find(suspicions, member, &Suspicion::suspect);
         faults.push_back(suspicion == suspicions.end() ? Fault::kNone : suspicion->fault);
       }
@@ -102,33 +103,34 @@ class OfflinePlanner {
   // Returns false if a witness may report a silence from before `member` became live.
   [[nodiscard]] bool are_suspicions_current(Member member) const {
     return std::ranges::all_of(group_.witnesses, [&](Member witness) {
-      return !draft_.is_connected(witness) ||
-             facts_.find_report(witness)->view >= next_.live_since[member.node.value];
+      return !builder_.is_connected(witness) ||
+             peer_reports_.find_report(witness)->view >= next_.live_since[member.node.value];
     });
   }
 
   [[nodiscard]] bool has_running_peer(NodeId node) const {
     return std::ranges::any_of(next_.topology.list_peers(node), [&](NodeId peer) {
-      return facts_.get_node(peer).report != nullptr;
+      return peer_reports_.get_node(peer).report != nullptr;
     });
   }
 
   // A peer that runs may need a copy, which an offline group cannot send. A proposer that does not
   // reach that peer must not seal either, so `member` itself must find it absent.
   [[nodiscard]] bool blocks_other_groups(Member member) const {
-    return facts_.find_report(member)->blocks_durable_epoch && !has_running_peer(member.node) &&
+    return peer_reports_.find_report(member)->blocks_durable_epoch &&
+           !has_running_peer(member.node) &&
            std::ranges::all_of(next_.topology.list_peers(member.node), [&](NodeId peer) {
-             return facts_.is_link_broken(member.node, peer);
+             return peer_reports_.is_link_broken(member.node, peer);
            });
   }
 
   // The memory of `process` may be the only source for a peer that cannot reach the seal.
   [[nodiscard]] bool must_send_copy(Member process) const {
-    return facts_.find_report(process)->has_bad_disk &&
+    return peer_reports_.find_report(process)->has_bad_disk &&
            std::ranges::any_of(next_.topology.list_peers(process.node), [&](NodeId peer) {
-             return facts_.find_log_state({peer, facts_.get_node(peer).incarnation}) >=
-                        LogState::kBlocked &&
-                    !facts_.is_link_broken(process.node, peer);
+             return peer_reports_.find_log_state(
+                        {peer, peer_reports_.get_node(peer).incarnation}) >= LogState::kBlocked &&
+                    !peer_reports_.is_link_broken(process.node, peer);
            });
   }
 
@@ -137,9 +139,10 @@ class OfflinePlanner {
   // offline. A leader with a running peer does not count, because that peer replaces it.
   [[nodiscard]] std::vector<Member> list_preferred_last_replicas() const {
     const Topology& topology = next_.topology;
-    const NodeId leader = facts_.get_view().leader;
+    const NodeId leader = peer_reports_.get_view().leader;
     const auto is_absent = [&](NodeId peer) {
-      return facts_.is_link_broken(peer, is_arbitrator_witness(next_) ? kArbitratorId : leader);
+      return peer_reports_.is_link_broken(peer,
+                                          is_arbitrator_witness(next_) ? kArbitratorId : leader);
     };
     std::vector<Member> replicas;
     for (GroupId id; id.value < next_.groups.size(); ++id.value) {
@@ -157,10 +160,12 @@ class OfflinePlanner {
 
   // The suspicions from an outage of either node are outdated after its return.
   [[nodiscard]] bool is_cut_off(Member member) const {
-    return draft_.may_be_working(member) && !facts_.get_node(member.node).has_just_connected &&
+    return builder_.may_be_working(member) &&
+           !peer_reports_.get_node(member.node).has_just_connected &&
            std::ranges::any_of(list_preferred_last_replicas(), [&](Member other) {
-             const NodeReport* report = facts_.find_report(other);
-             return draft_.is_connected(other) && !facts_.get_node(other.node).has_just_connected &&
+             const NodeReport* report = peer_reports_.find_report(other);
+             return builder_.is_connected(other) &&
+                    !peer_reports_.get_node(other.node).has_just_connected &&
                     (has_suspicion(*report, member.node, Fault::kUnreachable) ||
                      has_suspicion(*report, member.node, Fault::kStopped));
            });
@@ -172,13 +177,13 @@ class OfflinePlanner {
     if (is_cut_off(member)) {
       return true;
     }
-    if (draft_.is_connected(member)) {
+    if (builder_.is_connected(member)) {
       return blocks_other_groups(member) ||
              (are_suspicions_current(member) &&
               std::ranges::all_of(list_witness_suspicions(member),
                                   [](Fault fault) { return fault == Fault::kUnreachable; }));
     }
-    return facts_.has_lost_memory(member) || facts_.is_promotion_stalled(member) ||
+    return peer_reports_.has_lost_memory(member) || peer_reports_.is_promotion_stalled(member) ||
            is_suspected_by_witness(member);
   }
 
@@ -186,9 +191,10 @@ class OfflinePlanner {
   [[nodiscard]] bool has_working_replica() const {
     return std::ranges::any_of(group_.live, [&](Member member) {
       const auto lacks_link = [&](Member other) {
-        return draft_.may_be_working(other) && facts_.is_link_broken(member.node, other.node);
+        return builder_.may_be_working(other) &&
+               peer_reports_.is_link_broken(member.node, other.node);
       };
-      return draft_.is_connected(member) && !blocks_other_groups(member) &&
+      return builder_.is_connected(member) && !blocks_other_groups(member) &&
              std::ranges::none_of(list_preferred_last_replicas(), lacks_link) &&
              !(are_suspicions_current(member) && is_suspected_by_witness(member));
     });
@@ -197,26 +203,26 @@ class OfflinePlanner {
   // Going offline fails requests, so it waits for a replica that may be about to answer.
   [[nodiscard]] bool has_waited_for_promotion() const {
     const auto cannot_serve_soon = [&](NodeId node) {
-      const NodeFacts& facts = facts_.get_node(node);
+      const PeerState& peer_reports = peer_reports_.get_node(node);
       // A firewall refuses connections too, and then a witness still reaches the node.
       const Member* live = find_member(group_.live, node);
-      return (facts.is_refusing &&
+      return (peer_reports.is_refusing &&
               (live == nullptr ||
                std::ranges::count(list_witness_suspicions(*live), Fault::kNone) == 0)) ||
-             facts_.find_log_state({node, facts.incarnation}) == LogState::kUnusable;
+             peer_reports_.find_log_state({node, peer_reports.incarnation}) == LogState::kUnusable;
     };
     const auto is_overdue = [&](Member member) {
-      return facts_.get_node(member.node).is_overdue || draft_.is_connected(member) ||
-             draft_.get_health(member).fault == Fault::kUnreachable;
+      return peer_reports_.get_node(member.node).is_overdue || builder_.is_connected(member) ||
+             builder_.get_health(member).fault == Fault::kUnreachable;
     };
     // It has its memory, so it counts as restoring only until its workers report on the term.
     const auto has_just_returned = [&](Member suspended) {
-      return facts_.find_report(suspended) != nullptr &&
-             facts_.get_node(suspended.node).has_just_connected &&
-             facts_.find_log_state(suspended).value_or(LogState::kRestoring) ==
+      return peer_reports_.find_report(suspended) != nullptr &&
+             peer_reports_.get_node(suspended.node).has_just_connected &&
+             peer_reports_.find_log_state(suspended).value_or(LogState::kRestoring) ==
                  LogState::kRestoring;
     };
-    return std::ranges::all_of(facts_.get_members(group_id_), cannot_serve_soon) ||
+    return std::ranges::all_of(peer_reports_.get_members(group_id_), cannot_serve_soon) ||
            (std::ranges::all_of(group_.live, is_overdue) &&
             std::ranges::none_of(group_.suspended, has_just_returned));
   }
@@ -237,7 +243,7 @@ class OfflinePlanner {
           !group_.earlier_seals.empty() &&
               &next_.get_group(group_.earlier_seals.back().partitions.front().holder) == &candidate,
           std::ranges::all_of(candidate.get_ack_set(),
-                              [&](Member member) { return draft_.is_healthy(member); }),
+                              [&](Member member) { return builder_.is_healthy(member); }),
           std::ranges::find_first_of(candidate.live, group_.witnesses) == candidate.live.end(),
           candidate.live.size());
     };
@@ -267,19 +273,20 @@ class OfflinePlanner {
   // A group without partitions has no log to seal. It starts again like a new group.
   void stop_empty_group() {
     const auto is_unreachable = [&](Member member) {
-      return !draft_.is_connected(member) && draft_.get_health(member).fault >= Fault::kUnreachable;
+      return !builder_.is_connected(member) &&
+             builder_.get_health(member).fault >= Fault::kUnreachable;
     };
     if (!group_.is_vacant() && std::ranges::all_of(group_.live, is_unreachable) &&
         !is_witness_group()) {
       group_ = {.term = group_.term};
-      draft_.add_cause(fmt::format("stopped group {}, which has no partition", group_id_));
+      builder_.add_cause(fmt::format("stopped group {}, which has no partition", group_id_));
     }
   }
 
   // A group for which this one witnesses needs a third group in its place.
   void start_seal() {
     if (!std::ranges::all_of(group_.live, [&](Member member) { return is_lost(member); }) ||
-        !draft_.has_connected(group_.witnesses) || !has_waited_for_promotion() ||
+        !builder_.has_connected(group_.witnesses) || !has_waited_for_promotion() ||
         std::ranges::count_if(next_.groups, [&](const GroupView& other) {
           return &other != &group_ && is_serving(other);
         }) < (is_witness_group() ? 2 : 1)) {
@@ -290,29 +297,30 @@ class OfflinePlanner {
     }
     assign_holders(group_.seal.emplace(Seal{.term = next_.number}), choose_holder_group().value());
     group_.seal.value().expects_takeover =
-        std::ranges::any_of(facts_.get_members(group_id_), [&](NodeId node) {
-          const NodeFacts& facts = facts_.get_node(node);
+        std::ranges::any_of(peer_reports_.get_members(group_id_), [&](NodeId node) {
+          const PeerState& peer_reports = peer_reports_.get_node(node);
           return (group_.is_promoting || find_member(group_.live, node) == nullptr) &&
-                 !facts.is_refusing &&
-                 facts_.find_log_state({node, facts.incarnation}) != LogState::kUnusable;
+                 !peer_reports.is_refusing &&
+                 peer_reports_.find_log_state({node, peer_reports.incarnation}) !=
+                     LogState::kUnusable;
         });
-    draft_.add_cause(fmt::format("sealing group {}, which has no working replica", group_id_));
+    builder_.add_cause(fmt::format("sealing group {}, which has no working replica", group_id_));
   }
 
   void continue_seal(Seal& seal) {
-    if (has_working_replica() && draft_.has_connected(group_.witnesses)) {
+    if (has_working_replica() && builder_.has_connected(group_.witnesses)) {
       group_.seal.reset();
       if (!group_.earlier_seals.empty()) {
         group_.seal = std::move(group_.earlier_seals.back());
         group_.earlier_seals.pop_back();
       }
-      draft_.add_cause(fmt::format("cancelled the seal of group {}", group_id_));
+      builder_.add_cause(fmt::format("cancelled the seal of group {}", group_id_));
     } else if (std::optional<std::vector<PartitionSeal>> copies = collect_copies(seal)) {
       complete_seal(seal, std::move(*copies));
     } else if (const std::optional<GroupId> holder_group = choose_holder_group();
                holder_group && next_.get_group(seal.partitions.front().holder).is_offline()) {
       assign_holders(seal, *holder_group);
-      draft_.add_cause(fmt::format("replaced the holders of group {}", group_id_));
+      builder_.add_cause(fmt::format("replaced the holders of group {}", group_id_));
     }
   }
 
@@ -324,8 +332,8 @@ class OfflinePlanner {
         return reported.log.partition == copy.log.partition &&
                reported.log.seal_term == seal.term && reported.holder == copy.holder;
       };
-      for (const Member holder : facts_.get_view().get_group(copy.holder).live) {
-        if (const NodeReport* report = facts_.find_report(holder)) {
+      for (const Member holder : peer_reports_.get_view().get_group(copy.holder).live) {
+        if (const NodeReport* report = peer_reports_.find_report(holder)) {
           const auto match = std::ranges::find_if(report->sealed_logs, is_match);
           copy = match == report->sealed_logs.end() ? copy : *match;
         }
@@ -353,15 +361,15 @@ class OfflinePlanner {
               .primaries = group_.primaries,
               .seal = seal,
               .earlier_seals = group_.earlier_seals};
-    draft_.add_cause(
+    builder_.add_cause(
         fmt::format("group {} is offline from epoch {}", group_id_, group_.seal.value().epoch));
   }
 
   [[nodiscard]] std::optional<Member> find_returning_replica() const {
-    for (const NodeId node : facts_.get_members(group_id_)) {
-      const Member process{node, facts_.get_node(node).incarnation};
-      if (facts_.get_replication_report(process).is_at_seal &&
-          (draft_.is_admissible(process) || must_send_copy(process))) {
+    for (const NodeId node : peer_reports_.get_members(group_id_)) {
+      const Member process{node, peer_reports_.get_node(node).incarnation};
+      if (peer_reports_.get_replication_report(process).is_at_seal &&
+          (builder_.is_admissible(process) || must_send_copy(process))) {
         return process;
       }
     }
@@ -374,7 +382,7 @@ class OfflinePlanner {
         std::ranges::any_of(next_.groups, std::bind_front(&OfflinePlanner::can_start_term, this))) {
       seal.state = SealState::kReturning;
       seal.return_term = next_.number;
-      draft_.add_cause(
+      builder_.add_cause(
           fmt::format("node {} has reached the seal of group {}", replica->node, group_id_));
       start_term_elsewhere(seal);
     }
@@ -389,7 +397,7 @@ class OfflinePlanner {
           return can_start_term(candidate) && candidate.term >= seal.return_term;
         })) {
       other->term = next_.number;
-      draft_.add_cause(fmt::format("started a term of group {}", other - next_.groups.begin()));
+      builder_.add_cause(fmt::format("started a term of group {}", other - next_.groups.begin()));
     }
   }
 
@@ -397,13 +405,13 @@ class OfflinePlanner {
   [[nodiscard]] std::optional<Epoch> find_resume_epoch(const Seal& seal) const {
     Epoch epoch = std::max(seal.epoch, {next_.get_generation(), 1});
     bool is_known = false;
-    for (const GroupView& other : facts_.get_view().groups) {
+    for (const GroupView& other : peer_reports_.get_view().groups) {
       if (other.seal) {
         epoch = std::max(epoch, other.seal->resume_epoch);
       }
       bool is_started = is_serving(other) && other.term >= seal.return_term;
       for (const Member member : other.live) {
-        const WorkerReport& report = facts_.get_replication_report(member);
+        const WorkerReport& report = peer_reports_.get_replication_report(member);
         is_started &= report.is_started;
         epoch = std::max(epoch, report.start_epoch);
       }
@@ -416,23 +424,24 @@ class OfflinePlanner {
     const std::optional<Member> replica = find_returning_replica();
     if (!replica) {
       // Another proposer may reach the replica, and would start the return again at once.
-      if (std::ranges::any_of(facts_.get_members(group_id_), [&](NodeId node) {
-            const NodeFacts& facts = facts_.get_node(node);
-            return facts.report == nullptr && !facts.is_refusing && !facts.is_overdue;
+      if (std::ranges::any_of(peer_reports_.get_members(group_id_), [&](NodeId node) {
+            const PeerState& peer_reports = peer_reports_.get_node(node);
+            return peer_reports.report == nullptr && !peer_reports.is_refusing &&
+                   !peer_reports.is_overdue;
           })) {
         return;
       }
       seal.state = SealState::kSealed;
-      draft_.add_cause(fmt::format("cancelled the return of group {}", group_id_));
+      builder_.add_cause(fmt::format("cancelled the return of group {}", group_id_));
     } else if (const std::optional<Epoch> epoch = find_resume_epoch(seal);
                epoch && choose_holder_group()) {
       seal.state = SealState::kResumed;
       seal.return_term = next_.number;
       seal.resume_epoch = *epoch;
       group_.last_outage = {seal.epoch, *epoch};
-      draft_.make_live(*replica,
-                       fmt::format("group {} is online from epoch {} with", group_id_, *epoch));
-      draft_.mark_connected(*replica);
+      builder_.make_live(*replica,
+                         fmt::format("group {} is online from epoch {} with", group_id_, *epoch));
+      builder_.mark_connected(*replica);
     } else {
       start_term_elsewhere(seal);
     }
@@ -441,27 +450,27 @@ class OfflinePlanner {
   [[nodiscard]] bool has_reported(const std::vector<Member>& members,
                                   bool NodeReport::*flag) const {
     return std::ranges::any_of(members, [&](Member member) {
-      const NodeReport* report = facts_.find_report(member);
-      return report != nullptr && report->view == facts_.get_view().number && report->*flag;
+      const NodeReport* report = peer_reports_.find_report(member);
+      return report != nullptr && report->view == peer_reports_.get_view().number && report->*flag;
     });
   }
 
   void drop_seal() {
     group_.seal.reset();
     group_.earlier_seals.clear();
-    draft_.add_cause(fmt::format("the return of group {} is durable", group_id_));
+    builder_.add_cause(fmt::format("the return of group {} is durable", group_id_));
   }
 
   void drop_earlier_seals() {
-    if (!group_.earlier_seals.empty() &&
-        has_reported(list_live_nodes(facts_.get_view()), &NodeReport::are_earlier_seals_obsolete)) {
+    if (!group_.earlier_seals.empty() && has_reported(list_live_nodes(peer_reports_.get_view()),
+                                                      &NodeReport::are_earlier_seals_obsolete)) {
       group_.earlier_seals.clear();
-      draft_.add_cause(fmt::format("the last seal of group {} is durable", group_id_));
+      builder_.add_cause(fmt::format("the last seal of group {} is durable", group_id_));
     }
   }
 
-  ViewDraft& draft_;
-  const ClusterFacts& facts_;
+  ViewBuilder& builder_;
+  const PeerReportSet& peer_reports_;
   View& next_;
   GroupId group_id_;
   GroupView& group_;
@@ -469,9 +478,9 @@ class OfflinePlanner {
 
 }  // namespace
 
-void plan_offline_groups(ViewDraft& draft) {
-  for (GroupId group; group.value < draft.get_next_view().groups.size(); ++group.value) {
-    OfflinePlanner planner(draft, group);
+void plan_offline_groups(ViewBuilder& builder) {
+  for (GroupId group; group.value < builder.get_next_view().groups.size(); ++group.value) {
+    OfflinePlanner planner(builder, group);
     planner.plan_seal();
     planner.update_catch_up_flag();
   }

@@ -158,8 +158,8 @@ TimePoint PeerTable::get_quorum_time(TimePoint now) const {
   return time;
 }
 
-ClusterFacts PeerTable::collect_facts(TimePoint since) const {
-  std::vector<NodeFacts> nodes;
+PeerReportSet PeerTable::collect_peer_reports(TimePoint since) const {
+  std::vector<PeerState> nodes;
   nodes.reserve(peers_.size());
   for (const Peer& peer : peers_) {
     const bool has_answered = peer.answered_at >= since && !peer.is_refusing;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/membership/cluster_facts.h"
 #include "cluster/membership/messages.h"
+#include "cluster/membership/peer_report_set.h"
 #include "protocol/actor.h"
 
 namespace tessdb {
@@ -61,7 +61,7 @@ class PeerTable {
   [[nodiscard]] TimePoint get_quorum_time(TimePoint now) const;
   // Includes the processes that answered a probe sent at or after `since`. The result is valid
   // until the table changes.
-  [[nodiscard]] ClusterFacts collect_facts(TimePoint since) const;
+  [[nodiscard]] PeerReportSet collect_peer_reports(TimePoint since) const;
 
  private:
   const Topology& configured_topology_;

@@ -12,27 +12,27 @@ namespace {
 // A new term ends every requirement and report of readiness that concerns the group.
 void start_term(View& next, GroupId group) { next.groups[group.value].term = next.number; }
 
-void cancel_move(ViewDraft& draft, PartitionId partition) {
-  View& next = draft.get_next_view();
+void cancel_move(ViewBuilder& builder, PartitionId partition) {
+  View& next = builder.get_next_view();
   next.topology.partitions[partition.value].move_target.reset();
   start_term(next, next.topology.get_group(partition));
-  draft.add_cause(fmt::format("cancelled the move of partition {}", partition));
+  builder.add_cause(fmt::format("cancelled the move of partition {}", partition));
 }
 
-bool is_switchable(const ClusterFacts& facts, PartitionId partition) {
-  const View& view = facts.get_view();
+bool is_switchable(const PeerReportSet& peer_reports, PartitionId partition) {
+  const View& view = peer_reports.get_view();
   const Member* primary = find_member(view.get_group(partition).live, view.get_primary(partition));
   return primary != nullptr &&
-         std::ranges::count(facts.get_replication_report(*primary).switchable_partitions,
+         std::ranges::count(peer_reports.get_replication_report(*primary).switchable_partitions,
                             partition) > 0;
 }
 
 // Returns true if each member of the group is live or may resume. A move then waits for it.
-bool can_continue_move(const ViewDraft& draft, GroupId id) {
-  const View& next = draft.get_next_view();
+bool can_continue_move(const ViewBuilder& builder, GroupId id) {
+  const View& next = builder.get_next_view();
   const GroupView& group = next.groups[id.value];
   const auto has_stopped = [&](Member member) {
-    return draft.get_facts().get_node(member.node).is_refusing;
+    return builder.get_peer_reports().get_node(member.node).is_refusing;
   };
   return !group.live.empty() &&
          group.get_replicas().size() == next.topology.list_members(id).size() &&
@@ -49,11 +49,11 @@ bool holds_log_of(const GroupView& holder, const GroupView& group) {
 
 class PlacementPlanner {
  public:
-  explicit PlacementPlanner(ViewDraft& draft)
-      : draft_(draft),
-        facts_(draft.get_facts()),
-        view_(facts_.get_view()),
-        next_(draft.get_next_view()),
+  explicit PlacementPlanner(ViewBuilder& builder)
+      : builder_(builder),
+        peer_reports_(builder.get_peer_reports()),
+        view_(peer_reports_.get_view()),
+        next_(builder.get_next_view()),
         topology_(next_.topology) {}
 
   // Each step relies on reports about the current view, so only one of them changes it.
@@ -63,7 +63,7 @@ class PlacementPlanner {
           &PlacementPlanner::finish_moves, &PlacementPlanner::start_new_groups,
           &PlacementPlanner::remove_retiring_nodes, &PlacementPlanner::retire_removed_nodes,
           &PlacementPlanner::apply_changes}) {
-      if (!draft_.has_cause()) {
+      if (!builder_.has_cause()) {
         (this->*step)();
       }
     }
@@ -73,26 +73,27 @@ class PlacementPlanner {
  private:
   // Returns nullptr unless `node` has reported on the current view.
   [[nodiscard]] const NodeReport* find_current_report(NodeId node) const {
-    const NodeReport* report = facts_.get_node(node).report;
+    const NodeReport* report = peer_reports_.get_node(node).report;
     return report != nullptr && report->view == view_.number ? report : nullptr;
   }
 
   [[nodiscard]] bool is_healthy(GroupId group) const {
     return is_group_complete(view_, group) &&
            std::ranges::all_of(view_.groups[group.value].live,
-                               [&](Member member) { return draft_.is_connected(member); });
+                               [&](Member member) { return builder_.is_connected(member); });
   }
 
   void apply_descriptions() {
-    if (const std::vector<NodeId> nodes = update_descriptions(facts_, next_); !nodes.empty()) {
-      draft_.add_cause(fmt::format("took the configuration of {}", describe_processes(nodes)));
+    if (const std::vector<NodeId> nodes = update_descriptions(peer_reports_, next_);
+        !nodes.empty()) {
+      builder_.add_cause(fmt::format("took the configuration of {}", describe_processes(nodes)));
     }
   }
 
   void apply_reconfiguration() {
-    for (const Member process : facts_.get_processes()) {
+    for (const Member process : peer_reports_.get_processes()) {
       const std::vector<NodePlacement>& desired =
-          facts_.find_report(process)->placement.desired_nodes;
+          peer_reports_.find_report(process)->placement.desired_nodes;
       if (desired.empty() || find_current_report(process.node) == nullptr) {
         continue;
       }
@@ -101,7 +102,7 @@ class PlacementPlanner {
         topology_ = std::move(*topology);
         next_.groups.resize(topology_.group_count);
         next_.live_since.resize(topology_.nodes.size(), kNeverLive);
-        draft_.add_cause("changed the set of nodes");
+        builder_.add_cause("changed the set of nodes");
         return;
       }
     }
@@ -114,8 +115,8 @@ class PlacementPlanner {
     const GroupView& target = view_.groups[target_id.value];
     const Member primary = *find_member(source.live, view_.get_primary(partition));
     return std::ranges::all_of(target.live, [&](Member learner) {
-      const PlacementReport& report = facts_.find_report(learner)->placement;
-      return std::ranges::count(facts_.get_replication_report(primary).ready_learners,
+      const PlacementReport& report = peer_reports_.find_report(learner)->placement;
+      return std::ranges::count(peer_reports_.get_replication_report(primary).ready_learners,
                                 WorkerReport::ReadyLearner{partition, learner}) > 0 &&
              report.term == target.term &&
              std::ranges::count(report.durable_copies, std::pair(partition, source.term)) > 0;
@@ -127,12 +128,12 @@ class PlacementPlanner {
       const GroupId source = topology_.get_group(partition);
       const std::optional<GroupId> target = topology_.get_target_group(partition);
       if (target && is_healthy(source) && is_healthy(*target) &&
-          is_move_ready(partition, *target) && is_switchable(facts_, partition)) {
+          is_move_ready(partition, *target) && is_switchable(peer_reports_, partition)) {
         topology_.assign_partition(partition, *topology_.partitions[partition.value].move_target);
         start_term(next_, source);
         start_term(next_, *target);
-        draft_.add_cause(fmt::format("moved partition {} from group {} to group {}", partition,
-                                     source, *target));
+        builder_.add_cause(fmt::format("moved partition {} from group {} to group {}", partition,
+                                       source, *target));
       }
     }
   }
@@ -145,9 +146,9 @@ class PlacementPlanner {
     for (const GroupView& group : next_.groups) {
       for (const Member member : group.live) {
         if (!has_partitions(next_.leader) && has_partitions(member.node) &&
-            draft_.is_healthy(member)) {
+            builder_.is_healthy(member)) {
           next_.leader = member.node;
-          draft_.add_cause(fmt::format("node {} is the leader", member.node));
+          builder_.add_cause(fmt::format("node {} is the leader", member.node));
         }
       }
     }
@@ -160,19 +161,19 @@ class PlacementPlanner {
       const auto is_ready = [&](NodeId node) {
         const NodeReport* report = find_current_report(node);
         return report != nullptr && !report->has_bad_disk && !report->is_draining &&
-               facts_.is_known_to_every_recovery(node);
+               peer_reports_.is_known_to_every_recovery(node);
       };
       if (!view_.is_vacant(id) || nodes.empty() || !std::ranges::all_of(nodes, is_ready)) {
         continue;
       }
       for (const NodeId node : nodes) {
-        const Member member{node, facts_.get_node(node).incarnation};
+        const Member member{node, peer_reports_.get_node(node).incarnation};
         next_.groups[id.value].live.push_back(member);
         next_.live_since[node.value] = next_.number;
-        draft_.mark_connected(member);
+        builder_.mark_connected(member);
       }
       next_.groups[id.value].start_term = next_.number;
-      draft_.add_cause(fmt::format("started group {} with {}", id, describe_processes(nodes)));
+      builder_.add_cause(fmt::format("started group {} with {}", id, describe_processes(nodes)));
     }
   }
 
@@ -185,7 +186,7 @@ class PlacementPlanner {
   // The nodes that have copied its partitions lack the earlier log.
   [[nodiscard]] bool holds_subscription_log(NodeId node) const {
     const Member* member = find_member(view_.get_group(node).live, node);
-    const NodeReport* report = member != nullptr ? facts_.find_report(*member) : nullptr;
+    const NodeReport* report = member != nullptr ? peer_reports_.find_report(*member) : nullptr;
     return report != nullptr && report->subscription_term &&
            *report->subscription_term < view_.get_group(node).term;
   }
@@ -201,8 +202,8 @@ class PlacementPlanner {
     return !remaining.empty() && !group.is_promoting &&
            std::ranges::all_of(remaining, [&](NodeId node) {
              const Member* member = find_member(group.live, node);
-             return member != nullptr && draft_.is_healthy(*member) &&
-                    can_take_over(draft_, *member);
+             return member != nullptr && builder_.is_healthy(*member) &&
+                    can_take_over(builder_, *member);
            });
   }
 
@@ -219,14 +220,15 @@ class PlacementPlanner {
         continue;
       }
       // Each node retries its switches by its own clock, so two may never be ready at once.
-      std::erase_if(nodes, [&](NodeId node) { return !are_primaries_switchable(facts_, node); });
+      std::erase_if(nodes,
+                    [&](NodeId node) { return !are_primaries_switchable(peer_reports_, node); });
       if (nodes.empty()) {
         continue;
       }
       for (const NodeId node : nodes) {
         remove_node(id, node);
       }
-      draft_.add_cause(fmt::format("removed {} from group {}", describe_processes(nodes), id));
+      builder_.add_cause(fmt::format("removed {} from group {}", describe_processes(nodes), id));
     }
   }
 
@@ -262,7 +264,7 @@ class PlacementPlanner {
       return topology_.nodes[node.value].stage != NodeStage::kRemoved;
     });
     const auto has_synced_removal = [&](Member voter) {
-      return facts_.has_synced_view(voter.node);
+      return peer_reports_.has_synced_view(voter.node);
     };
     if (nodes.empty() || !std::ranges::all_of(list_voters(view_), has_synced_removal)) {
       return;
@@ -270,7 +272,7 @@ class PlacementPlanner {
     for (const NodeId node : nodes) {
       topology_.nodes[node.value].stage = NodeStage::kRetired;
     }
-    draft_.add_cause(fmt::format("retired {}", describe_processes(nodes)));
+    builder_.add_cause(fmt::format("retired {}", describe_processes(nodes)));
   }
 
   void apply_changes() {
@@ -293,18 +295,18 @@ class PlacementPlanner {
         // A leader that does not know of the move ignores the source's reports from now on.
         start_term(next_, source);
         topology_.partitions[partition.value].move_target = primary;
-        draft_.add_cause(fmt::format("copying partition {} from group {} to group {}", partition,
-                                     source, topology_.get_group(primary)));
+        builder_.add_cause(fmt::format("copying partition {} from group {} to group {}", partition,
+                                       source, topology_.get_group(primary)));
       }
     }
     if (!balanced_partitions.empty()) {
-      draft_.add_cause(fmt::format("chose other preferred primaries for partitions {}",
-                                   fmt::join(balanced_partitions, ", ")));
+      builder_.add_cause(fmt::format("chose other preferred primaries for partitions {}",
+                                     fmt::join(balanced_partitions, ", ")));
     }
   }
 
-  ViewDraft& draft_;
-  const ClusterFacts& facts_;
+  ViewBuilder& builder_;
+  const PeerReportSet& peer_reports_;
   const View& view_;
   View& next_;
   Topology& topology_;
@@ -312,69 +314,69 @@ class PlacementPlanner {
 
 }  // namespace
 
-void plan_placement(ViewDraft& draft) { PlacementPlanner(draft).plan_placement(); }
+void plan_placement(ViewBuilder& builder) { PlacementPlanner(builder).plan_placement(); }
 
-bool are_primaries_switchable(const ClusterFacts& facts, NodeId node) {
-  const View& view = facts.get_view();
+bool are_primaries_switchable(const PeerReportSet& peer_reports, NodeId node) {
+  const View& view = peer_reports.get_view();
   return std::ranges::all_of(
       view.topology.list_partitions(view.topology.get_group(node)), [&](PartitionId partition) {
-        return view.get_primary(partition) != node || is_switchable(facts, partition);
+        return view.get_primary(partition) != node || is_switchable(peer_reports, partition);
       });
 }
 
-void plan_primary_switches(ViewDraft& draft, GroupId group_id) {
-  const Topology& topology = draft.get_next_view().topology;
-  GroupView& group = draft.get_next_view().groups[group_id.value];
-  const View& view = draft.get_facts().get_view();
+void plan_primary_switches(ViewBuilder& builder, GroupId group_id) {
+  const Topology& topology = builder.get_next_view().topology;
+  GroupView& group = builder.get_next_view().groups[group_id.value];
+  const View& view = builder.get_peer_reports().get_view();
   std::vector<PartitionId> switched_partitions;
   group.primaries.clear();
   for (const PartitionId partition : topology.list_partitions(group_id)) {
     NodeId& primary = group.primaries.emplace_back(view.get_primary(partition));
     const Member* preferred = find_member(group.live, topology.get_preferred_primary(partition));
-    if (preferred != nullptr && preferred->node != primary && draft.is_connected(*preferred) &&
+    if (preferred != nullptr && preferred->node != primary && builder.is_connected(*preferred) &&
         find_member(group.live, primary) != nullptr &&
-        is_switchable(draft.get_facts(), partition)) {
+        is_switchable(builder.get_peer_reports(), partition)) {
       primary = preferred->node;
       switched_partitions.push_back(partition);
     }
   }
   if (!switched_partitions.empty() && group.live == view.groups[group_id.value].live) {
-    draft.add_cause(fmt::format("changed the primaries of partitions {}",
-                                fmt::join(switched_partitions, ", ")));
+    builder.add_cause(fmt::format("changed the primaries of partitions {}",
+                                  fmt::join(switched_partitions, ", ")));
   }
 }
 
-void cancel_interrupted_moves(ViewDraft& draft) {
-  const ClusterFacts& facts = draft.get_facts();
-  const View& next = draft.get_next_view();
+void cancel_interrupted_moves(ViewBuilder& builder) {
+  const PeerReportSet& peer_reports = builder.get_peer_reports();
+  const View& next = builder.get_next_view();
   const bool has_seal = std::ranges::any_of(
       next.groups, [](const GroupView& group) { return group.seal.has_value(); });
   const auto has_stalled_copy = [&](Member member) {
-    const NodeReport* report = facts.find_report(member);
-    return report != nullptr && report->view == facts.get_view().number &&
+    const NodeReport* report = peer_reports.find_report(member);
+    return report != nullptr && report->view == peer_reports.get_view().number &&
            report->placement.has_stalled_copy;
   };
   for (PartitionId partition; partition.value < next.topology.partitions.size();
        ++partition.value) {
     const std::optional<NodeId> target = next.topology.partitions[partition.value].move_target;
     if (target && (next.topology.nodes[target->value].stage != NodeStage::kActive || has_seal ||
-                   !can_continue_move(draft, next.topology.get_group(partition)) ||
-                   !can_continue_move(draft, next.topology.get_group(*target)) ||
+                   !can_continue_move(builder, next.topology.get_group(partition)) ||
+                   !can_continue_move(builder, next.topology.get_group(*target)) ||
                    holds_log_of(next.get_group(*target), next.get_group(partition)) ||
                    std::ranges::any_of(next.get_group(*target).live, has_stalled_copy))) {
-      cancel_move(draft, partition);
+      cancel_move(builder, partition);
     }
   }
 }
 
-std::vector<NodeId> update_descriptions(const ClusterFacts& facts, View& next) {
+std::vector<NodeId> update_descriptions(const PeerReportSet& peer_reports, View& next) {
   std::vector<NodeId> nodes;
-  for (const Member process : facts.get_processes()) {
-    const NodeDescription& reported = facts.find_report(process)->description;
+  for (const Member process : peer_reports.get_processes()) {
+    const NodeDescription& reported = peer_reports.find_report(process)->description;
     NodeDescription& description = next.topology.nodes[process.node.value].description;
     const Member* listed = find_member(next, process.node);
-    if (reported != description &&
-        (listed == nullptr || *listed == process || facts.get_node(process.node).is_replaced)) {
+    if (reported != description && (listed == nullptr || *listed == process ||
+                                    peer_reports.get_node(process.node).is_replaced)) {
       description = reported;
       nodes.push_back(process.node);
     }

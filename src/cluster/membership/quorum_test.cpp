@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 
 namespace tessdb {
 namespace {
@@ -25,7 +25,7 @@ bool can_recover(const View& view, unsigned verified, unsigned unverified, unsig
 }
 
 TEST(QuorumTest, NeedsEveryAckSetAndATieBreaker) {
-  const View view = TestFacts(2, 3).get_view();
+  const View view = TestPeerReports(2, 3).get_view();
   EXPECT_TRUE(is_quorum(view, make_set(view, 0b100'001'1)));
   EXPECT_FALSE(is_quorum(view, make_set(view, 0b011'110'0)));
   EXPECT_TRUE(is_quorum(view, make_set(view, 0b001'111'0)));
@@ -33,12 +33,12 @@ TEST(QuorumTest, NeedsEveryAckSetAndATieBreaker) {
 }
 
 TEST(QuorumTest, AnyTwoQuorumsIntersect) {
-  TestFacts facts(3, 2);
-  const View complete = facts.get_view();
-  facts.silence_node(2, 1, Fault::kSilent);
-  ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4 | 5 6");
-  EXPECT_TRUE(is_quorum(facts.get_view(), make_set(complete, 0b01'01'00'1)));
-  for (const View& view : {complete, facts.get_view()}) {
+  TestPeerReports peer_reports(3, 2);
+  const View complete = peer_reports.get_view();
+  peer_reports.silence_node(2, 1, Fault::kSilent);
+  ASSERT_EQ(peer_reports.change_view(), "1 s2 w3 w4 | 3 4 | 5 6");
+  EXPECT_TRUE(is_quorum(peer_reports.get_view(), make_set(complete, 0b01'01'00'1)));
+  for (const View& view : {complete, peer_reports.get_view()}) {
     for (unsigned mask = 0; mask < 1U << 7; ++mask) {
       EXPECT_FALSE(is_quorum(view, make_set(view, mask)) && is_quorum(view, make_set(view, ~mask)));
     }
@@ -47,12 +47,12 @@ TEST(QuorumTest, AnyTwoQuorumsIntersect) {
 
 // The second node of each group is suspended.
 View make_rack_outage_view(std::uint16_t group_count) {
-  TestFacts facts(group_count, 2);
+  TestPeerReports peer_reports(group_count, 2);
   for (std::uint16_t node = 2; node <= 2 * group_count; node += 2) {
-    facts.silence_node(node, node - 1, Fault::kSilent);
+    peer_reports.silence_node(node, node - 1, Fault::kSilent);
   }
-  facts.change_view();
-  return facts.get_view();
+  peer_reports.change_view();
+  return peer_reports.get_view();
 }
 
 TEST(QuorumTest, AnyTwoFailureDomainsAreAQuorumWhileTheArbitratorWitnesses) {
@@ -92,7 +92,7 @@ TEST(QuorumTest, VotersOfASealedGroupHelpARestartedRackAndNeedNoDeclaration) {
 }
 
 TEST(QuorumTest, RecoveryToleratesOneRolledBackVoter) {
-  const View view = TestFacts(2, 2).get_view();
+  const View view = TestPeerReports(2, 2).get_view();
   EXPECT_TRUE(can_recover(view, 0, 0b11'11'1));
   EXPECT_TRUE(can_recover(view, 0, 0b11'10'1));
   // The absent nodes 1 and 3 may have chosen a view with the arbitrator.
@@ -102,7 +102,7 @@ TEST(QuorumTest, RecoveryToleratesOneRolledBackVoter) {
 }
 
 TEST(QuorumTest, ProposalNeedsNoSyncOfALastReplicaIfEveryRecoveryFindsIt) {
-  View view = TestFacts(2, 2).get_view();
+  View view = TestPeerReports(2, 2).get_view();
   view.groups[0].live.pop_back();
   const NodeSet accepted = make_set(view, 0b11'01'1);
   EXPECT_TRUE(is_visible_to_every_recovery(view, accepted, make_set(view, 0b11'00'0)));
@@ -112,7 +112,7 @@ TEST(QuorumTest, ProposalNeedsNoSyncOfALastReplicaIfEveryRecoveryFindsIt) {
 }
 
 TEST(QuorumTest, RestartedVoterWithAnExcludedDiskDoesNotRuleOutAViewOfItsPeers) {
-  View view = TestFacts(1, 3).get_view();
+  View view = TestPeerReports(1, 3).get_view();
   view.groups[0].witnesses = {view.arbitrator};
   view.groups[0].bad_disks = {view.groups[0].live.front()};
   ASSERT_TRUE(is_visible_to_every_recovery(view, make_set(view, 0b111'0), make_set(view, 0b110'0)));
@@ -124,20 +124,20 @@ TEST(QuorumTest, RestartedVoterWithAnExcludedDiskDoesNotRuleOutAViewOfItsPeers) 
 }
 
 TEST(QuorumTest, OnlyASuspensionOntoAWholeAckSetCanBeProvisional) {
-  TestFacts facts(2, 2);
-  const View complete = facts.get_view();
-  facts.silence_node(2, 1, Fault::kStopped);
-  ASSERT_EQ(facts.change_view(), "1 s2 w3 w4 | 3 4");
-  const View suspension = facts.get_view();
-  facts.silence_node(4, 3, Fault::kStopped);
-  ASSERT_EQ(facts.change_view(), "1 s2 w0 | 3 s4 w0");
+  TestPeerReports peer_reports(2, 2);
+  const View complete = peer_reports.get_view();
+  peer_reports.silence_node(2, 1, Fault::kStopped);
+  ASSERT_EQ(peer_reports.change_view(), "1 s2 w3 w4 | 3 4");
+  const View suspension = peer_reports.get_view();
+  peer_reports.silence_node(4, 3, Fault::kStopped);
+  ASSERT_EQ(peer_reports.change_view(), "1 s2 w0 | 3 s4 w0");
   EXPECT_TRUE(can_be_provisional(complete, suspension));
-  EXPECT_FALSE(can_be_provisional(complete, facts.get_view()));
-  EXPECT_FALSE(can_be_provisional(suspension, facts.get_view()));
+  EXPECT_FALSE(can_be_provisional(complete, peer_reports.get_view()));
+  EXPECT_FALSE(can_be_provisional(suspension, peer_reports.get_view()));
 }
 
 TEST(QuorumTest, SuccessorsOfExitsNeedARunningArbitratorOrTheLeader) {
-  const View view = TestFacts(2, 2).get_view();
+  const View view = TestPeerReports(2, 2).get_view();
   const auto can_resume = [&](unsigned verified, unsigned exited) {
     Responders responders(view.topology);
     responders.verified = make_set(view, verified);
@@ -157,20 +157,20 @@ TEST(QuorumTest, SuccessorsOfExitsNeedARunningArbitratorOrTheLeader) {
 }
 
 TEST(QuorumTest, DeclarationNeedsAllRemainingVoters) {
-  const View view = TestFacts(2, 2).get_view();
+  const View view = TestPeerReports(2, 2).get_view();
   EXPECT_TRUE(can_recover(view, 0, 0b10'10'1, 0b01'01'0));
   EXPECT_FALSE(can_recover(view, 0, 0b10'10'1, 0b01'00'0));
   EXPECT_FALSE(can_recover(view, 0, 0, 0b11'11'1));
 }
 
 TEST(QuorumTest, RestartedOnlyNodeNeedsEveryProcess) {
-  TestFacts facts(1, 2);
-  facts.set_answering(0, false);
-  facts.restart_node(2);
-  ASSERT_EQ(facts.change_view(), "1 w0");
-  EXPECT_FALSE(can_recover(facts.get_view(), 0b00'1, 0b01'0));
-  EXPECT_TRUE(can_recover(facts.get_view(), 0b00'1, 0b01'0, 0, true));
-  EXPECT_FALSE(can_recover(facts.get_view(), 0, 0b01'0, 0, true));
+  TestPeerReports peer_reports(1, 2);
+  peer_reports.set_answering(0, false);
+  peer_reports.restart_node(2);
+  ASSERT_EQ(peer_reports.change_view(), "1 w0");
+  EXPECT_FALSE(can_recover(peer_reports.get_view(), 0b00'1, 0b01'0));
+  EXPECT_TRUE(can_recover(peer_reports.get_view(), 0b00'1, 0b01'0, 0, true));
+  EXPECT_FALSE(can_recover(peer_reports.get_view(), 0, 0b01'0, 0, true));
 }
 
 }  // namespace

@@ -65,9 +65,9 @@ void start_generation(View& view, const std::vector<Member>& replicas) {
 }
 
 // The holders have yet to copy the older records of a group that a declaration has just sealed.
-void keep_witnesses_of_sealed_groups(const ClusterFacts& facts, View& next) {
-  for (std::size_t index = 0; index < facts.get_view().groups.size(); ++index) {
-    const GroupView& previous = facts.get_view().groups[index];
+void keep_witnesses_of_sealed_groups(const PeerReportSet& peer_reports, View& next) {
+  for (std::size_t index = 0; index < peer_reports.get_view().groups.size(); ++index) {
+    const GroupView& previous = peer_reports.get_view().groups[index];
     if (!previous.is_sealed() || !next.groups[index].is_sealed()) {
       continue;
     }
@@ -79,17 +79,17 @@ void keep_witnesses_of_sealed_groups(const ClusterFacts& facts, View& next) {
 }
 
 // Marks every epoch above `restart_epoch` as lost, also in the generations of discarded views.
-void end_generations(View& view, Epoch restart_epoch, const ClusterFacts& facts) {
+void end_generations(View& view, Epoch restart_epoch, const PeerReportSet& peer_reports) {
   const bool was_discarding = std::exchange(view.is_discarding_epochs, false);
-  const bool skips_generations = was_discarding || facts.may_discard_views();
+  const bool skips_generations = was_discarding || peer_reports.may_discard_views();
   view.last_kept_epoch.reset();
-  record_declaration(facts, view);
+  record_declaration(peer_reports, view);
   for (Epoch& last_epoch : view.restart_epochs) {
     last_epoch = std::min(last_epoch, restart_epoch);
   }
   view.restart_epochs.insert(
       view.restart_epochs.end(),
-      1 + (skips_generations ? facts.get_skip_factor() * kMaxDiscardedGenerationCount : 0),
+      1 + (skips_generations ? peer_reports.get_skip_factor() * kMaxDiscardedGenerationCount : 0),
       restart_epoch);
   if (was_discarding) {
     // A node that has not been admitted since an earlier declaration still has that history.
@@ -123,14 +123,14 @@ void remove_diverged_epochs(const View& view, NodeId node, DiskSummary& summary)
   }
 }
 
-DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
+DiskSummaries collect_fenced_disks(const PeerReportSet& peer_reports) {
   DiskSummaries summaries;
-  for (const Member process : facts.get_processes()) {
-    const NodeReport& report = *facts.find_report(process);
-    if (facts.get_view().topology.is_member(process.node) &&
-        report.view == facts.get_view().number && report.fenced_disk) {
+  for (const Member process : peer_reports.get_processes()) {
+    const NodeReport& report = *peer_reports.find_report(process);
+    if (peer_reports.get_view().topology.is_member(process.node) &&
+        report.view == peer_reports.get_view().number && report.fenced_disk) {
       DiskSummary& summary = summaries[process.node] = *report.fenced_disk;
-      remove_diverged_epochs(facts.get_view(), process.node, summary);
+      remove_diverged_epochs(peer_reports.get_view(), process.node, summary);
       // A new disk soon has a valid watermark, but not the one that the node has confirmed.
       if (report.has_replaced_disk && summary.watermark_state == WatermarkState::kValid) {
         summary.watermark_state = WatermarkState::kAbsent;
@@ -141,13 +141,13 @@ DiskSummaries collect_fenced_disks(const ClusterFacts& facts) {
 }
 
 // One member that no longer acknowledges is enough to keep an ack set from confirming anything.
-bool is_generation_fenced(const ClusterFacts& facts, const DiskSummaries& summaries) {
-  return std::ranges::all_of(facts.get_view().groups, [&](const GroupView& group) {
+bool is_generation_fenced(const PeerReportSet& peer_reports, const DiskSummaries& summaries) {
+  return std::ranges::all_of(peer_reports.get_view().groups, [&](const GroupView& group) {
     return !is_quorum_group(group) || std::ranges::any_of(group.get_ack_set(), [&](Member member) {
       const bool is_fenced =
-          facts.find_report(member) != nullptr && summaries.contains(member.node);
-      return is_fenced || facts.has_lost_memory(member) ||
-             facts.get_node(member.node).has_successor;
+          peer_reports.find_report(member) != nullptr && summaries.contains(member.node);
+      return is_fenced || peer_reports.has_lost_memory(member) ||
+             peer_reports.get_node(member.node).has_successor;
     });
   });
 }
@@ -172,22 +172,22 @@ std::vector<NodeId> list_missing_watermarks(const Topology& topology, DiskSummar
   return list_missing_disks(topology, summaries);
 }
 
-std::vector<Member> list_restoring_nodes(const ClusterFacts& facts, const DiskSummaries& summaries,
-                                         Epoch restart_epoch) {
+std::vector<Member> list_restoring_nodes(const PeerReportSet& peer_reports,
+                                         const DiskSummaries& summaries, Epoch restart_epoch) {
   std::vector<Member> replicas;
   for (const auto& [node, summary] : summaries) {
     if (summary.can_restore(restart_epoch) &&
-        !stays_offline(facts.get_view().get_group(node), restart_epoch)) {
-      replicas.push_back({node, facts.get_node(node).incarnation});
+        !stays_offline(peer_reports.get_view().get_group(node), restart_epoch)) {
+      replicas.push_back({node, peer_reports.get_node(node).incarnation});
     }
   }
   return replicas;
 }
 
-std::vector<GroupId> list_uncovered_groups(const ClusterFacts& facts,
+std::vector<GroupId> list_uncovered_groups(const PeerReportSet& peer_reports,
                                            const DiskSummaries& summaries, Epoch restart_epoch) {
-  const View& view = facts.get_view();
-  const std::vector<Member> replicas = list_restoring_nodes(facts, summaries, restart_epoch);
+  const View& view = peer_reports.get_view();
+  const std::vector<Member> replicas = list_restoring_nodes(peer_reports, summaries, restart_epoch);
   const Topology& topology = view.topology;
   std::vector<GroupId> groups;
   for (GroupId group{0}; group.value < topology.group_count; ++group.value) {
@@ -203,23 +203,23 @@ std::vector<GroupId> list_uncovered_groups(const ClusterFacts& facts,
 
 // A node whose workers have no view yet counts as restoring. With another worker count they get
 // none.
-bool is_extending_disk(const ClusterFacts& facts, NodeId node) {
-  const NodeReport& report = *facts.get_node(node).report;
+bool is_extending_disk(const PeerReportSet& peer_reports, NodeId node) {
+  const NodeReport& report = *peer_reports.get_node(node).report;
   return (report.replication.is_fetching || report.replication.log_state == LogState::kRestoring) &&
          !report.has_stalled_restore && !report.has_bad_disk &&
-         report.description.worker_count == facts.get_view().topology.get_worker_count(node);
+         report.description.worker_count == peer_reports.get_view().topology.get_worker_count(node);
 }
 
 // Returns the latest surviving epoch below `limit` that a disk of every group restores.
-std::optional<Epoch> find_restorable_epoch(const ClusterFacts& facts,
+std::optional<Epoch> find_restorable_epoch(const PeerReportSet& peer_reports,
                                            const DiskSummaries& summaries, Epoch limit) {
-  const View& view = facts.get_view();
+  const View& view = peer_reports.get_view();
   std::optional<Epoch> latest;
   for (const auto& [node, summary] : summaries) {
     for (const EpochRange& range : summary.restorable) {
       if (range.last > latest && range.last < limit &&
           !is_epoch_lost(view.restart_epochs, range.last) &&
-          list_uncovered_groups(facts, summaries, range.last).empty()) {
+          list_uncovered_groups(peer_reports, summaries, range.last).empty()) {
         latest = range.last;
       }
     }
@@ -228,101 +228,104 @@ std::optional<Epoch> find_restorable_epoch(const ClusterFacts& facts,
 }
 
 // Returns true if every live node has reported its disk or is declared stopped.
-bool are_live_disks_accounted_for(const ClusterFacts& facts, const DiskSummaries& summaries) {
-  const NodeSet& declared = facts.get_recovery_evidence().declared_stopped;
-  return std::ranges::all_of(list_live_nodes(facts.get_view()), [&](Member voter) {
+bool are_live_disks_accounted_for(const PeerReportSet& peer_reports,
+                                  const DiskSummaries& summaries) {
+  const NodeSet& declared = peer_reports.get_recovery_evidence().declared_stopped;
+  return std::ranges::all_of(list_live_nodes(peer_reports.get_view()), [&](Member voter) {
     return summaries.contains(voter.node) || declared[voter.node.value];
   });
 }
 
 // The disk of a restarted node may be an old copy, whose watermark looks valid.
-bool depends_on_one_restarted_disk(const ClusterFacts& facts, const DiskSummaries& summaries) {
+bool depends_on_one_restarted_disk(const PeerReportSet& peer_reports,
+                                   const DiskSummaries& summaries) {
   return std::ranges::any_of(summaries, [&](const auto& entry) {
-    const Member* listed = find_member(facts.get_view(), entry.first);
-    if (listed != nullptr && (facts.find_report(*listed) != nullptr ||
-                              facts.get_node(entry.first).report->has_stopped_voter)) {
+    const Member* listed = find_member(peer_reports.get_view(), entry.first);
+    if (listed != nullptr && (peer_reports.find_report(*listed) != nullptr ||
+                              peer_reports.get_node(entry.first).report->has_stopped_voter)) {
       return false;
     }
     DiskSummaries others = summaries;
     others.erase(entry.first);
-    return !covers_durable_epoch(facts.get_view(), others);
+    return !covers_durable_epoch(peer_reports.get_view(), others);
   });
 }
 
 // The operator then accepts the loss of epochs that only the declared node knew to be durable.
-bool is_live_node_declared(const ClusterFacts& facts) {
-  return std::ranges::any_of(list_live_nodes(facts.get_view()), [&](Member voter) {
-    return facts.get_recovery_evidence().declared_stopped[voter.node.value];
+bool is_live_node_declared(const PeerReportSet& peer_reports) {
+  return std::ranges::any_of(list_live_nodes(peer_reports.get_view()), [&](Member voter) {
+    return peer_reports.get_recovery_evidence().declared_stopped[voter.node.value];
   });
 }
 
 // Returns the nodes whose disks the logs of witnesses may extend, in the groups for which that
 // matters: those without a disk that restores `restart_epoch`, and those that have lost the disks
 // of their live nodes to a declaration, so that `restart_epoch` may be outdated too.
-std::vector<NodeId> list_extensible_disks(const ClusterFacts& facts, const DiskSummaries& summaries,
-                                          Epoch restart_epoch) {
-  const View& view = facts.get_view();
-  const std::vector<GroupId> uncovered = list_uncovered_groups(facts, summaries, restart_epoch);
+std::vector<NodeId> list_extensible_disks(const PeerReportSet& peer_reports,
+                                          const DiskSummaries& summaries, Epoch restart_epoch) {
+  const View& view = peer_reports.get_view();
+  const std::vector<GroupId> uncovered =
+      list_uncovered_groups(peer_reports, summaries, restart_epoch);
   // A declared node that answers may have an empty disk.
   const auto has_summary = [&](Member member) {
     return summaries.contains(member.node) &&
-           !facts.get_recovery_evidence().declared_stopped[member.node.value];
+           !peer_reports.get_recovery_evidence().declared_stopped[member.node.value];
   };
   std::vector<NodeId> nodes;
   for (const auto& [node, summary] : summaries) {
     const GroupView& group = view.get_group(node);
     if (!group.witnesses.empty() &&
         (std::ranges::count(uncovered, view.topology.get_group(node)) > 0 ||
-         (is_live_node_declared(facts) && std::ranges::none_of(group.live, has_summary)))) {
+         (is_live_node_declared(peer_reports) && std::ranges::none_of(group.live, has_summary)))) {
       nodes.push_back(node);
     }
   }
   return nodes;
 }
 
-bool is_durable_epoch_known(const ClusterFacts& facts, const DiskSummaries& summaries) {
-  const View& view = facts.get_view();
+bool is_durable_epoch_known(const PeerReportSet& peer_reports, const DiskSummaries& summaries) {
+  const View& view = peer_reports.get_view();
   const std::vector<NodeId> missing = list_missing_watermarks(view.topology, summaries);
   // Two processes have synced each durable epoch: two data nodes, or one and the arbitrator, whose
   // watermark find_restart_epoch reads. So one lost watermark hides nothing.
   const auto has_been_live = [&](NodeId node) { return view.live_since[node.value] != kNeverLive; };
   const auto is_inaccessible = [&](NodeId node) {
-    return facts.get_node(node).has_inaccessible_disk;
+    return peer_reports.get_node(node).has_inaccessible_disk;
   };
   if (std::ranges::all_of(list_missing_disks(view.topology, summaries), is_inaccessible) &&
-      facts.get_responders().contains(kArbitratorId) &&
+      peer_reports.get_responders().contains(kArbitratorId) &&
       std::ranges::count_if(missing, has_been_live) <= 1) {
     return true;
   }
-  if (is_single_node_cluster(view) && !facts.get_responders().contains(view.leader) &&
-      !is_live_node_declared(facts)) {
+  if (is_single_node_cluster(view) && !peer_reports.get_responders().contains(view.leader) &&
+      !is_live_node_declared(peer_reports)) {
     return false;  // That node has lost its disk.
   }
   const bool is_covered = covers_durable_epoch(view, summaries);
-  if (is_covered && !depends_on_one_restarted_disk(facts, summaries)) {
+  if (is_covered && !depends_on_one_restarted_disk(peer_reports, summaries)) {
     return true;
   }
   const auto is_declared = [&](NodeId node) {
-    return facts.get_recovery_evidence().declared_stopped[node.value];
+    return peer_reports.get_recovery_evidence().declared_stopped[node.value];
   };
   // A disk without a watermark is the one fault that is tolerated, so no other is an old copy.
   const bool has_damaged_disk =
       std::ranges::any_of(missing, [&](NodeId node) { return summaries.contains(node); });
-  return are_live_disks_accounted_for(facts, summaries) &&
-         ((is_covered && has_damaged_disk) || is_live_node_declared(facts) ||
+  return are_live_disks_accounted_for(peer_reports, summaries) &&
+         ((is_covered && has_damaged_disk) || is_live_node_declared(peer_reports) ||
           std::ranges::all_of(missing, is_declared));
 }
 
 // A cluster with one unsealed group has no recovery quorum without the arbitrator, unless the
 // operator has declared a process stopped.
-std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
+std::variant<Epoch, Blocker> find_restart_epoch(const PeerReportSet& peer_reports,
                                                 const DiskSummaries& summaries) {
-  const View& view = facts.get_view();
+  const View& view = peer_reports.get_view();
   const std::optional<Epoch>& kept = view.last_kept_epoch;
-  if (kept && list_uncovered_groups(facts, summaries, *kept).empty()) {
+  if (kept && list_uncovered_groups(peer_reports, summaries, *kept).empty()) {
     return *kept;
   }
-  if (!is_durable_epoch_known(facts, summaries)) {
+  if (!is_durable_epoch_known(peer_reports, summaries)) {
     return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
                    list_missing_watermarks(view.topology, summaries), /*allows_declaration=*/true};
   }
@@ -330,8 +333,8 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   if (view.is_discarding_epochs) {  // The arbitrator's watermark may be of the other history.
     return std::min(restart_epoch, kept.value_or(restart_epoch));
   }
-  const NodeReport* report = facts.get_node(kArbitratorId).report;
-  if (report == nullptr || is_live_node_declared(facts) ||
+  const NodeReport* report = peer_reports.get_node(kArbitratorId).report;
+  if (report == nullptr || is_live_node_declared(peer_reports) ||
       (!has_one_unsealed_group(view) && covers_durable_epoch(view, summaries))) {
     return restart_epoch;
   }
@@ -342,9 +345,9 @@ std::variant<Epoch, Blocker> find_restart_epoch(const ClusterFacts& facts,
   if (watermark <= restart_epoch || is_epoch_lost(view.restart_epochs, watermark)) {
     return restart_epoch;
   }
-  if (!are_all_disks_reported(facts) || std::ranges::any_of(summaries, [&](const auto& entry) {
-        return entry.second.can_restore(watermark);
-      })) {
+  if (!are_all_disks_reported(peer_reports) ||
+      std::ranges::any_of(summaries,
+                          [&](const auto& entry) { return entry.second.can_restore(watermark); })) {
     return watermark;
   }
   Blocker blocker{.reason = fmt::format(
@@ -371,36 +374,38 @@ View make_first_view(ClusterId cluster_id, const Topology& topology,
   return view;
 }
 
-std::optional<GroupId> find_lost_group(const ClusterFacts& facts) {
-  for (GroupId group; group.value < facts.get_view().topology.group_count; ++group.value) {
-    if (is_quorum_group(facts.get_view().groups[group.value]) &&
-        facts.list_possible_survivors(group).empty()) {
+std::optional<GroupId> find_lost_group(const PeerReportSet& peer_reports) {
+  for (GroupId group; group.value < peer_reports.get_view().topology.group_count; ++group.value) {
+    if (is_quorum_group(peer_reports.get_view().groups[group.value]) &&
+        peer_reports.list_possible_survivors(group).empty()) {
       return group;
     }
   }
   return std::nullopt;
 }
 
-bool are_all_disks_reported(const ClusterFacts& facts) {
-  return collect_fenced_disks(facts).size() == facts.get_view().topology.list_members().size();
+bool are_all_disks_reported(const PeerReportSet& peer_reports) {
+  return collect_fenced_disks(peer_reports).size() ==
+         peer_reports.get_view().topology.list_members().size();
 }
 
-std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts,
+std::variant<Proposal, Blocker> plan_recovery(const PeerReportSet& peer_reports,
                                               std::optional<GroupId> lost_group) {
-  const View& view = facts.get_view();
-  const DiskSummaries summaries = collect_fenced_disks(facts);
-  if (!is_generation_fenced(facts, summaries)) {
+  const View& view = peer_reports.get_view();
+  const DiskSummaries summaries = collect_fenced_disks(peer_reports);
+  if (!is_generation_fenced(peer_reports, summaries)) {
     return Blocker{"cluster recovery waits for a node of each group to stop serving",
                    list_missing_disks(view.topology, summaries), /*allows_declaration=*/true};
   }
-  const std::variant<Epoch, Blocker> result = find_restart_epoch(facts, summaries);
+  const std::variant<Epoch, Blocker> result = find_restart_epoch(peer_reports, summaries);
   if (const Blocker* blocker = std::get_if<Blocker>(&result)) {
     return *blocker;
   }
   Epoch restart_epoch = std::get<Epoch>(result);
-  const std::vector<NodeId> extensible = list_extensible_disks(facts, summaries, restart_epoch);
+  const std::vector<NodeId> extensible =
+      list_extensible_disks(peer_reports, summaries, restart_epoch);
   if (const auto node = std::ranges::find_if(
-          extensible, [&](NodeId candidate) { return is_extending_disk(facts, candidate); });
+          extensible, [&](NodeId candidate) { return is_extending_disk(peer_reports, candidate); });
       node != extensible.end()) {
     return Blocker{
         fmt::format("cluster recovery waits until node {} has fetched the witnesses' log", *node),
@@ -408,18 +413,20 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts,
         /*allows_declaration=*/false,
         /*needs_witness_logs=*/true};
   }
-  if (!extensible.empty() && is_live_node_declared(facts)) {
-    restart_epoch = std::max(
-        restart_epoch,
-        find_restorable_epoch(facts, summaries, {view.get_generation() + 1, 0}).value_or(Epoch{}));
+  if (!extensible.empty() && is_live_node_declared(peer_reports)) {
+    restart_epoch = std::max(restart_epoch, find_restorable_epoch(peer_reports, summaries,
+                                                                  {view.get_generation() + 1, 0})
+                                                .value_or(Epoch{}));
   }
-  if (const std::vector<GroupId> uncovered = list_uncovered_groups(facts, summaries, restart_epoch);
+  if (const std::vector<GroupId> uncovered =
+          list_uncovered_groups(peer_reports, summaries, restart_epoch);
       !uncovered.empty()) {
     const std::vector<NodeId> absent = list_missing_disks(view.topology, summaries, uncovered);
     const std::optional<Epoch> fallback =
-        absent.empty() ? std::nullopt : find_restorable_epoch(facts, summaries, restart_epoch);
+        absent.empty() ? std::nullopt
+                       : find_restorable_epoch(peer_reports, summaries, restart_epoch);
     const auto is_declared = [&](NodeId node) -> bool {
-      return facts.get_recovery_evidence().declared_stopped[node.value];
+      return peer_reports.get_recovery_evidence().declared_stopped[node.value];
     };
     if (!fallback || !std::ranges::all_of(absent, is_declared)) {
       const std::string advice =
@@ -434,33 +441,33 @@ std::variant<Proposal, Blocker> plan_recovery(const ClusterFacts& facts,
     }
     restart_epoch = *fallback;
   }
-  for (const Member process : facts.get_processes()) {
-    if (restart_epoch < facts.find_report(process)->min_restart_epoch &&
+  for (const Member process : peer_reports.get_processes()) {
+    if (restart_epoch < peer_reports.find_report(process)->min_restart_epoch &&
         restart_epoch != view.last_kept_epoch) {
       return Blocker{fmt::format(
           "cluster recovery to epoch {} waits for the operator's confirmation", restart_epoch)};
     }
   }
-  const std::vector<Member> replicas = list_restoring_nodes(facts, summaries, restart_epoch);
+  const std::vector<Member> replicas = list_restoring_nodes(peer_reports, summaries, restart_epoch);
   View next = view;
   // An absent node may use a provisional view with the next number.
-  next.number.value = facts.get_next_view_number().value + 1;
+  next.number.value = peer_reports.get_next_view_number().value + 1;
   close_fork(next, std::get<Epoch>(result), restart_epoch);
-  end_generations(next, restart_epoch, facts);
+  end_generations(next, restart_epoch, peer_reports);
   if (view.is_discarding_epochs) {
     std::erase_if(next.diverged_disks,
                   [&](NodeId node) { return find_member(replicas, node) != nullptr; });
   }
   next.active_version = std::max(view.active_version, kMinActiveVersion);
-  next.arbitrator = facts.get_arbitrator();
+  next.arbitrator = peer_reports.get_arbitrator();
   next.generation_term = next.number;
   start_generation(next, replicas);
   if (view.is_discarding_epochs) {
-    keep_witnesses_of_sealed_groups(facts, next);
+    keep_witnesses_of_sealed_groups(peer_reports, next);
   }
   record_former_replicas(view, next);
-  plan_recovery_witnesses(facts, next);
-  update_descriptions(facts, next);
+  plan_recovery_witnesses(peer_reports, next);
+  update_descriptions(peer_reports, next);
   return Proposal{std::move(next),
                   fmt::format("cluster recovery to epoch {}, because {}", restart_epoch,
                               lost_group ? fmt::format("group {} lost its memory", *lost_group)

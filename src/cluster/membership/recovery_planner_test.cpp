@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 
 namespace tessdb {
 namespace {
@@ -18,36 +18,36 @@ DiskSummary make_summary(std::uint64_t watermark, std::uint64_t last_restorable)
 class RecoveryPlannerTest : public testing::Test {
  protected:
   void fence_node(std::uint16_t node, std::uint64_t watermark, std::uint64_t last_restorable) {
-    facts_.get_report(node).fenced_disk = make_summary(watermark, last_restorable);
+    peer_reports_.get_report(node).fenced_disk = make_summary(watermark, last_restorable);
   }
 
   void lose_second_group() {
-    facts_.restart_node(3);
-    facts_.restart_node(4);
+    peer_reports_.restart_node(3);
+    peer_reports_.restart_node(4);
   }
 
   template <typename Outcome>
   Outcome get_plan() {
-    return std::get<Outcome>(plan_recovery(facts_.collect_facts(), GroupId{1}));
+    return std::get<Outcome>(plan_recovery(peer_reports_.collect_peer_reports(), GroupId{1}));
   }
 
-  TestFacts facts_{2, 2};
+  TestPeerReports peer_reports_{2, 2};
 };
 
 TEST_F(RecoveryPlannerTest, RefusedConnectionDoesNotProveALoss) {
-  facts_.restart_node(3);
-  facts_.silence_node(4, 1, Fault::kStopped);
-  EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
-  facts_.restart_node(4);
-  EXPECT_EQ(find_lost_group(facts_.collect_facts()), GroupId{1});
+  peer_reports_.restart_node(3);
+  peer_reports_.silence_node(4, 1, Fault::kStopped);
+  EXPECT_EQ(find_lost_group(peer_reports_.collect_peer_reports()), std::nullopt);
+  peer_reports_.restart_node(4);
+  EXPECT_EQ(find_lost_group(peer_reports_.collect_peer_reports()), GroupId{1});
 }
 
 TEST_F(RecoveryPlannerTest, GroupStaysOfflineFromItsSealUntilItsResumeEpoch) {
   lose_second_group();
-  View view = facts_.get_view();
+  View view = peer_reports_.get_view();
   view.groups[0].seal =
       Seal{.state = SealState::kResumed, .epoch = {1, 10}, .resume_epoch = {1, 20}};
-  facts_.install_view(view);
+  peer_reports_.install_view(view);
   const auto stays_offline = [&](std::uint64_t watermark) {
     for (const std::uint16_t node : {1, 2, 3, 4}) {
       fence_node(node, watermark, 30);
@@ -64,10 +64,10 @@ TEST_F(RecoveryPlannerTest, GroupStaysOfflineFromItsSealUntilItsResumeEpoch) {
 
 TEST_F(RecoveryPlannerTest, RestoringNodeIsNeitherDrainedNorAbsent) {
   lose_second_group();
-  View view = facts_.get_view();
+  View view = peer_reports_.get_view();
   view.drained_processes = {view.groups[0].live[0]};
   view.absent_voters = {view.groups[0].live[1]};
-  facts_.install_view(view);
+  peer_reports_.install_view(view);
   for (const std::uint16_t node : {1, 2, 3, 4}) {
     fence_node(node, 10, 30);
   }
@@ -77,11 +77,11 @@ TEST_F(RecoveryPlannerTest, RestoringNodeIsNeitherDrainedNorAbsent) {
 }
 
 TEST_F(RecoveryPlannerTest, DeclarationHoldsOnlyForASilentProcess) {
-  facts_.restart_node(3);
-  facts_.get_report(2).declared_stopped = {facts_.get_member(4)};
-  EXPECT_EQ(find_lost_group(facts_.collect_facts()), std::nullopt);
-  facts_.set_answering(4, false);
-  EXPECT_EQ(find_lost_group(facts_.collect_facts()), GroupId{1});
+  peer_reports_.restart_node(3);
+  peer_reports_.get_report(2).declared_stopped = {peer_reports_.get_member(4)};
+  EXPECT_EQ(find_lost_group(peer_reports_.collect_peer_reports()), std::nullopt);
+  peer_reports_.set_answering(4, false);
+  EXPECT_EQ(find_lost_group(peer_reports_.collect_peer_reports()), GroupId{1});
 }
 
 TEST_F(RecoveryPlannerTest, WaitsUntilEachSurvivingGroupIsFenced) {
@@ -102,65 +102,69 @@ TEST_F(RecoveryPlannerTest, ListsOnlyDisksThatRestoreTheHighestWatermark) {
   fence_node(4, 8, 9);
   const View view = get_plan<Proposal>().view;
   EXPECT_EQ(format_groups(view), "1 2 | 4 w1 w2");
-  EXPECT_EQ(view.groups[1].live.front(), facts_.get_member(4));
+  EXPECT_EQ(view.groups[1].live.front(), peer_reports_.get_member(4));
   EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 9}));
   EXPECT_TRUE(is_well_formed(view));
 }
 
 TEST_F(RecoveryPlannerTest, DoesNotTrustTheWatermarkOfASingleRestartedNode) {
-  TestFacts facts(1, 3);
+  TestPeerReports peer_reports(1, 3);
   for (const std::uint16_t node : {1, 2, 3}) {
-    facts.restart_node(node);
+    peer_reports.restart_node(node);
   }
-  facts.get_report(1).fenced_disk = make_summary(4, 5);  // An old copy of the disk.
-  EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
+  peer_reports.get_report(1).fenced_disk = make_summary(4, 5);  // An old copy of the disk.
+  EXPECT_THAT(std::get<Blocker>(plan_recovery(peer_reports.collect_peer_reports(), GroupId{0}))
+                  .awaited_nodes,
               ElementsAre(NodeId{2}, NodeId{3}));
-  facts.get_report(2).fenced_disk = make_summary(11, 12);
-  facts.get_report(0).fenced_disk = DiskSummary{};
-  const View view = std::get<Proposal>(plan_recovery(facts.collect_facts(), GroupId{0})).view;
+  peer_reports.get_report(2).fenced_disk = make_summary(11, 12);
+  peer_reports.get_report(0).fenced_disk = DiskSummary{};
+  const View view =
+      std::get<Proposal>(plan_recovery(peer_reports.collect_peer_reports(), GroupId{0})).view;
   EXPECT_THAT(view.restart_epochs, ElementsAre(Epoch{1, 11}));
 }
 
 TEST_F(RecoveryPlannerTest, ANewlyAdmittedNodeDoesNotVouchForTheLastReplicaOfAnotherGroup) {
-  facts_.restart_node(2);
-  facts_.restart_node(4);
-  ASSERT_EQ(facts_.change_view(), "1 w0 | 3 w0");
-  View view = facts_.get_view();
+  peer_reports_.restart_node(2);
+  peer_reports_.restart_node(4);
+  ASSERT_EQ(peer_reports_.change_view(), "1 w0 | 3 w0");
+  View view = peer_reports_.get_view();
   view.live_since[1] = view.number;
-  facts_.install_view(view);
-  facts_.restart_node(3);
+  peer_reports_.install_view(view);
+  peer_reports_.restart_node(3);
   fence_node(1, 4, 12);
   fence_node(3, 4, 5);  // An old copy of the disk.
   EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{2}, NodeId{4}));
 }
 
 TEST_F(RecoveryPlannerTest, FallsBackToAnEarlierEpochOnlyAfterADeclaration) {
-  facts_.set_answering(3, false);
-  facts_.restart_node(4);
+  peer_reports_.set_answering(3, false);
+  peer_reports_.restart_node(4);
   fence_node(1, 11, 12);
   fence_node(2, 11, 12);
   fence_node(4, 4, 5);
   EXPECT_THAT(get_plan<Blocker>().reason, testing::HasSubstr("a declaration recovers epoch 1.5"));
   EXPECT_THAT(get_plan<Blocker>().awaited_nodes, ElementsAre(NodeId{3}));
-  facts_.get_report(1).declared_stopped = {facts_.get_member(3)};
+  peer_reports_.get_report(1).declared_stopped = {peer_reports_.get_member(3)};
   EXPECT_THAT(get_plan<Proposal>().view.restart_epochs, ElementsAre(Epoch{1, 5}));
 }
 
 TEST_F(RecoveryPlannerTest, NeedsADamagedWatermarkOnlyWithoutTheArbitrator) {
-  TestFacts facts(1, 2);
-  View view = facts.get_view();
+  TestPeerReports peer_reports(1, 2);
+  View view = peer_reports.get_view();
   view.live_since[1] = view.number;  // Node 1 has synced no watermark since its admission.
-  facts.install_view(view);
-  facts.restart_node(1);
-  facts.restart_node(2);
-  facts.get_report(1).fenced_disk =
+  peer_reports.install_view(view);
+  peer_reports.restart_node(1);
+  peer_reports.restart_node(2);
+  peer_reports.get_report(1).fenced_disk =
       DiskSummary{WatermarkState::kValid, {1, 4}, {}, {{{1, 1}, {1, 7}}}};
-  facts.get_report(2).fenced_disk = DiskSummary{WatermarkState::kDamaged};
-  facts.get_report(0).fenced_disk = DiskSummary{.watermark = {1, 6}};
-  const View next = std::get<Proposal>(plan_recovery(facts.collect_facts(), GroupId{0})).view;
+  peer_reports.get_report(2).fenced_disk = DiskSummary{WatermarkState::kDamaged};
+  peer_reports.get_report(0).fenced_disk = DiskSummary{.watermark = {1, 6}};
+  const View next =
+      std::get<Proposal>(plan_recovery(peer_reports.collect_peer_reports(), GroupId{0})).view;
   EXPECT_THAT(next.restart_epochs, ElementsAre(Epoch{1, 6}));
-  facts.set_answering(0, false);
-  EXPECT_THAT(std::get<Blocker>(plan_recovery(facts.collect_facts(), GroupId{0})).awaited_nodes,
+  peer_reports.set_answering(0, false);
+  EXPECT_THAT(std::get<Blocker>(plan_recovery(peer_reports.collect_peer_reports(), GroupId{0}))
+                  .awaited_nodes,
               ElementsAre(NodeId{2}));
 }
 

@@ -2,17 +2,19 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 
 namespace tessdb {
 namespace {
 
 // Node 3 retires from the group of nodes 3 and 4.
-class RetirementTest : public testing::Test, protected TestFacts {
+class RetirementTest : public testing::Test, protected TestPeerReports {
  protected:
   static constexpr GroupId kGroup{1};
 
-  RetirementTest() : TestFacts(2, 2) { next_view_.topology.nodes[3].stage = NodeStage::kRetiring; }
+  RetirementTest() : TestPeerReports(2, 2) {
+    next_view_.topology.nodes[3].stage = NodeStage::kRetiring;
+  }
 
   GroupView& get_group() { return next_view_.groups[kGroup.value]; }
   [[nodiscard]] bool is_removed() const {
@@ -69,16 +71,16 @@ TEST_F(RetirementTest, GroupWithoutPartitionsGivesUpItsLastLiveNode) {
 }
 
 TEST(ConcurrentRetirementTest, RemovesNodesThatAreSwitchableAtDifferentTimes) {
-  TestFacts facts(1, 4);
-  View view = facts.get_view();
+  TestPeerReports peer_reports(1, 4);
+  View view = peer_reports.get_view();
   view.topology.nodes[3].stage = NodeStage::kRetiring;
   view.topology.nodes[4].stage = NodeStage::kRetiring;
-  facts.install_view(view);
-  EXPECT_EQ(facts.change_view(), "unchanged");
-  facts.report_switchable(3);
-  EXPECT_EQ(facts.change_view(), "1 2 4");
-  facts.report_switchable(4);
-  EXPECT_EQ(facts.change_view(), "1 2");
+  peer_reports.install_view(view);
+  EXPECT_EQ(peer_reports.change_view(), "unchanged");
+  peer_reports.report_switchable(3);
+  EXPECT_EQ(peer_reports.change_view(), "1 2 4");
+  peer_reports.report_switchable(4);
+  EXPECT_EQ(peer_reports.change_view(), "1 2");
 }
 
 }  // namespace

@@ -15,8 +15,8 @@ constexpr unsigned kMaxBackoffExponent = 5;
 
 // Through its witnesses, a side of a split can have a quorum although it lacks the live nodes of a
 // group. Such a side proposes later, so that a side with a live node of every group wins.
-bool may_be_incomplete_side(const ClusterFacts& facts) {
-  const std::vector<NodeHealth> health = select_connected_set(facts);
+bool may_be_incomplete_side(const PeerReportSet& peer_reports) {
+  const std::vector<NodeHealth> health = select_connected_set(peer_reports);
   const auto has_fault = [&](Member member) {
     return health[member.node.value].fault != Fault::kNone;
   };
@@ -26,38 +26,42 @@ bool may_be_incomplete_side(const ClusterFacts& facts) {
   const auto is_missing = [&](const GroupView& group) {
     return is_affected(group) && std::ranges::all_of(group.live, has_fault);
   };
-  const std::vector<GroupView>& groups = facts.get_view().groups;
+  const std::vector<GroupView>& groups = peer_reports.get_view().groups;
   return std::ranges::any_of(groups, is_missing) && std::ranges::count_if(groups, is_affected) > 1;
 }
 
 // A link that has yet to return after an outage does not refuse connections.
-bool are_only_stopped_nodes_absent(const ClusterFacts& facts) {
-  const std::vector<NodeHealth> health = select_connected_set(facts);
-  return std::ranges::all_of(list_voters(facts.get_view()), [&](Member voter) {
+bool are_only_stopped_nodes_absent(const PeerReportSet& peer_reports) {
+  const std::vector<NodeHealth> health = select_connected_set(peer_reports);
+  return std::ranges::all_of(list_voters(peer_reports.get_view()), [&](Member voter) {
     const NodeHealth& node = health[voter.node.value];
-    return node.is_connected ? node.fault == Fault::kNone : facts.get_node(voter.node).is_refusing;
+    return node.is_connected ? node.fault == Fault::kNone
+                             : peer_reports.get_node(voter.node).is_refusing;
   });
 }
 
 // After orderly exits that have ended the service, one view should resume all processes.
-bool expects_more_successors(const ClusterFacts& facts) {
-  const std::vector<NodeId> nodes = facts.get_view().topology.list_members();
-  const auto successor_count =
-      std::ranges::count_if(nodes, [&](NodeId node) { return facts.get_node(node).has_successor; });
-  return successor_count > std::ssize(facts.get_successors()) ||
-         (successor_count > 0 && !facts.get_recovery_evidence().is_every_process_present);
+bool expects_more_successors(const PeerReportSet& peer_reports) {
+  const std::vector<NodeId> nodes = peer_reports.get_view().topology.list_members();
+  const auto successor_count = std::ranges::count_if(
+      nodes, [&](NodeId node) { return peer_reports.get_node(node).has_successor; });
+  return successor_count > std::ssize(peer_reports.get_successors()) ||
+         (successor_count > 0 && !peer_reports.get_recovery_evidence().is_every_process_present);
 }
 
 // Returns true while the only running replicas of some group are restoring. A view would end the
 // exit records of the ready successors long before their commits can become durable.
-bool is_any_group_restoring(const ClusterFacts& facts) {
-  return std::ranges::any_of(facts.get_view().groups, [&](const GroupView& group) {
+bool is_any_group_restoring(const PeerReportSet& peer_reports) {
+  return std::ranges::any_of(peer_reports.get_view().groups, [&](const GroupView& group) {
     const std::vector<Member> replicas = group.get_replicas();
     const auto is_restoring = [&](Member member) {
-      const NodeReport* report = facts.get_node(member.node).report;
-      return facts.awaits_successor(member) && report != nullptr && !report->has_stalled_restore;
+      const NodeReport* report = peer_reports.get_node(member.node).report;
+      return peer_reports.awaits_successor(member) && report != nullptr &&
+             !report->has_stalled_restore;
     };
-    const auto has_answered = [&](Member member) { return facts.find_report(member) != nullptr; };
+    const auto has_answered = [&](Member member) {
+      return peer_reports.find_report(member) != nullptr;
+    };
     return is_quorum_group(group) && std::ranges::any_of(replicas, is_restoring) &&
            std::ranges::none_of(replicas, has_answered);
   });
@@ -65,15 +69,15 @@ bool is_any_group_restoring(const ClusterFacts& facts) {
 
 // One process that cannot sync its vote counts like one with an empty disk: if its disk has a
 // chosen view, so has that of another voter. It still knows its latest view, and sends no vote.
-RecoveryEvidence collect_evidence_for_votes(const ClusterFacts& facts) {
-  RecoveryEvidence evidence = facts.get_recovery_evidence();
-  for (const Member process : facts.get_processes()) {
-    NodeSet nodes = make_node_set(facts.get_view().topology);
+RecoveryEvidence collect_evidence_for_votes(const PeerReportSet& peer_reports) {
+  RecoveryEvidence evidence = peer_reports.get_recovery_evidence();
+  for (const Member process : peer_reports.get_processes()) {
+    NodeSet nodes = make_node_set(peer_reports.get_view().topology);
     nodes[process.node.value] = true;
-    if (facts.find_report(process)->cannot_sync_votes &&
+    if (peer_reports.find_report(process)->cannot_sync_votes &&
         evidence.nodes_without_voter_state.empty() &&
-        find_voter(facts.get_view(), process.node) != nullptr &&
-        !is_quorum(facts.get_view(), nodes)) {
+        find_voter(peer_reports.get_view(), process.node) != nullptr &&
+        !is_quorum(peer_reports.get_view(), nodes)) {
       evidence.nodes_without_voter_state.push_back(process.node);
     }
   }
@@ -82,11 +86,11 @@ RecoveryEvidence collect_evidence_for_votes(const ClusterFacts& facts) {
 
 // That proposal may be a provisional view, whose witnesses make a cluster recovery unnecessary. The
 // voter sends it without waiting for its disk.
-bool has_voter_with_proposal(const ClusterFacts& facts) {
-  return std::ranges::any_of(facts.get_processes(), [&](Member process) {
-    const NodeReport& report = *facts.find_report(process);
-    return report.is_voter && report.view == facts.get_view().number &&
-           facts.get_node(process.node).has_undecided_vote;
+bool has_voter_with_proposal(const PeerReportSet& peer_reports) {
+  return std::ranges::any_of(peer_reports.get_processes(), [&](Member process) {
+    const NodeReport& report = *peer_reports.find_report(process);
+    return report.is_voter && report.view == peer_reports.get_view().number &&
+           peer_reports.get_node(process.node).has_undecided_vote;
   });
 }
 
@@ -143,10 +147,10 @@ void ViewChanger::fill_report(NodeReport& report) const {
 }
 
 std::optional<Proposal> ViewChanger::advance(TimePoint now) {
-  const ClusterFacts facts = peers_.collect_facts(now - settings_.control_timeout);
-  update_reachability(facts, now);
+  const PeerReportSet peer_reports = peers_.collect_peer_reports(now - settings_.control_timeout);
+  update_reachability(peer_reports, now);
   if (!reaches_quorum_) {
-    blocker_ = describe_missing_quorum(facts);
+    blocker_ = describe_missing_quorum(peer_reports);
     abandon_round();
     return std::nullopt;
   }
@@ -154,55 +158,56 @@ std::optional<Proposal> ViewChanger::advance(TimePoint now) {
     abandon_round();
   }
   if (round_ && round_->get_proposal()) {
-    if (has_quorum_of_votes(facts)) {
+    if (has_quorum_of_votes(peer_reports)) {
       return round_->get_proposal();
     }
-  } else if (std::optional<Proposal> plan = plan_successor(facts); !plan) {
+  } else if (std::optional<Proposal> plan = plan_successor(peer_reports); !plan) {
     abandon_round();
   } else if (!round_) {
     attempts_.needed_since = std::min(attempts_.needed_since, now);
-    if (const TimePoint start_time = get_start_time(facts); now < start_time) {
+    if (const TimePoint start_time = get_start_time(peer_reports); now < start_time) {
       deadline_ = start_time;
     } else {
       spdlog::debug("proposing view {}: {}", plan->view.number, plan->cause);
       start_round(now);
     }
-  } else if (has_quorum_of_votes(facts)) {
-    start_phase_two(facts, *plan, now);
+  } else if (has_quorum_of_votes(peer_reports)) {
+    start_phase_two(peer_reports, *plan, now);
   }
   if (round_) {
     run_round_timers(now);
     if (blocker_.reason.empty() && attempts_.needed_since < now - settings_.control_timeout) {
-      blocker_ = describe_unsynced_votes(facts);
+      blocker_ = describe_unsynced_votes(peer_reports);
     }
   }
   return std::nullopt;
 }
 
 // After an outage the links return one by one. Until all had time to, suspicions are outdated.
-void ViewChanger::update_reachability(const ClusterFacts& facts, TimePoint now) {
-  const Responders responders = facts.get_responders();
-  needs_recovery_round_ = !is_quorum(facts.get_view(), responders.verified);
-  reaches_quorum_ = !needs_recovery_round_ ||
-                    is_recovery_quorum(facts.get_view(), responders, facts.get_recovery_evidence());
+void ViewChanger::update_reachability(const PeerReportSet& peer_reports, TimePoint now) {
+  const Responders responders = peer_reports.get_responders();
+  needs_recovery_round_ = !is_quorum(peer_reports.get_view(), responders.verified);
+  reaches_quorum_ =
+      !needs_recovery_round_ ||
+      is_recovery_quorum(peer_reports.get_view(), responders, peer_reports.get_recovery_evidence());
   outage_start_ = reaches_quorum_ ? kNever : std::min(outage_start_, now);
   if (outage_start_ <= now - 2 * kControlHeartbeatInterval) {
     settled_at_ = now + settings_.control_timeout;
   }
 }
 
-std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
-  const std::optional<GroupId> lost_group = find_lost_group(facts);
-  if (!lost_group && !is_kept_epoch_synced(facts)) {
-    blocker_ = describe_unavailable_groups(facts);
-    return plan_view(facts);
+std::optional<Proposal> ViewChanger::plan_successor(const PeerReportSet& peer_reports) {
+  const std::optional<GroupId> lost_group = find_lost_group(peer_reports);
+  if (!lost_group && !is_kept_epoch_synced(peer_reports)) {
+    blocker_ = describe_unavailable_groups(peer_reports);
+    return plan_view(peer_reports);
   }
   // The arbitrator may reach both sides of a split, and would make the nodes of both live.
   if (context_.self.node == kArbitratorId) {
     return std::nullopt;
   }
   needs_cluster_recovery_ = true;
-  std::variant<Proposal, Blocker> plan = plan_recovery(facts, lost_group);
+  std::variant<Proposal, Blocker> plan = plan_recovery(peer_reports, lost_group);
   if (Blocker* blocker = std::get_if<Blocker>(&plan)) {
     blocker_ = std::move(*blocker);
     return std::nullopt;
@@ -210,46 +215,49 @@ std::optional<Proposal> ViewChanger::plan_successor(const ClusterFacts& facts) {
   return std::get<Proposal>(std::move(plan));
 }
 
-bool ViewChanger::has_quorum_of_votes(const ClusterFacts& facts) const {
+bool ViewChanger::has_quorum_of_votes(const PeerReportSet& peer_reports) const {
   return round_->has_verified_quorum() ||
-         (needs_recovery_round_ && is_recovery_quorum(facts.get_view(), round_->get_responders(),
-                                                      collect_evidence_for_votes(facts)));
+         (needs_recovery_round_ &&
+          is_recovery_quorum(peer_reports.get_view(), round_->get_responders(),
+                             collect_evidence_for_votes(peer_reports)));
 }
 
-TimePoint ViewChanger::get_start_time(const ClusterFacts& facts) const {
-  const TimePoint turn = attempts_.needed_since + get_rank(facts) * kProposalTimeout;
+TimePoint ViewChanger::get_start_time(const PeerReportSet& peer_reports) const {
+  const TimePoint turn = attempts_.needed_since + get_rank(peer_reports) * kProposalTimeout;
   if (!needs_cluster_recovery_) {
     // A successor may need the view of an unfinished round to read its files.
-    if (needs_recovery_round_ && !facts.has_unfinished_round() && is_any_group_restoring(facts)) {
+    if (needs_recovery_round_ && !peer_reports.has_unfinished_round() &&
+        is_any_group_restoring(peer_reports)) {
       return kNever;
     }
-    const Duration delay = needs_recovery_round_ && expects_more_successors(facts)
+    const Duration delay = needs_recovery_round_ && expects_more_successors(peer_reports)
                                ? settings_.recovery_delay
-                           : may_be_incomplete_side(facts) ? kProposalTimeout
-                                                           : Duration{};
-    return are_only_stopped_nodes_absent(facts) ? turn + delay
-                                                : std::max(turn + delay, settled_at_);
+                           : may_be_incomplete_side(peer_reports) ? kProposalTimeout
+                                                                  : Duration{};
+    return are_only_stopped_nodes_absent(peer_reports) ? turn + delay
+                                                       : std::max(turn + delay, settled_at_);
   }
   const auto is_fenced = [&](Member member) {
-    const NodeReport* report = facts.find_report(member);
+    const NodeReport* report = peer_reports.find_report(member);
     return report != nullptr && report->fenced_disk;
   };
   const bool is_complete =
-      (facts.get_recovery_evidence().is_every_process_present && are_all_disks_reported(facts)) ||
-      (facts.get_view().is_discarding_epochs &&
-       std::ranges::all_of(list_live_nodes(facts.get_view()), is_fenced));
+      (peer_reports.get_recovery_evidence().is_every_process_present &&
+       are_all_disks_reported(peer_reports)) ||
+      (peer_reports.get_view().is_discarding_epochs &&
+       std::ranges::all_of(list_live_nodes(peer_reports.get_view()), is_fenced));
   return is_complete ? turn : turn + settings_.recovery_delay;
 }
 
 // Returns the number of unsuspected proposers that precede this node: the leader, then by node ID.
-int ViewChanger::get_rank(const ClusterFacts& facts) const {
+int ViewChanger::get_rank(const PeerReportSet& peer_reports) const {
   const auto get_order = [&](NodeId node) {
-    return std::pair(node != facts.get_view().leader, node);
+    return std::pair(node != peer_reports.get_view().leader, node);
   };
   const std::vector<Suspicion>& suspicions = peers_.get_self().report.suspicions;
-  const View& view = facts.get_view();
+  const View& view = peer_reports.get_view();
   const Member* leader = find_member(view, view.leader);
-  const NodeReport* leader_report = facts.get_node(view.leader).report;
+  const NodeReport* leader_report = peer_reports.get_node(view.leader).report;
   // A process that supervises since this view may not know yet that the leader proposes.
   const bool awaits_leader_report =
       leader != nullptr && view.leader != context_.self.node &&
@@ -257,9 +265,9 @@ int ViewChanger::get_rank(const ClusterFacts& facts) const {
       (leader_report == nullptr ||
        (!leader_report->is_proposer && leader_report->view < view.number));
   return (awaits_leader_report ? 1 : 0) +
-         std::ranges::count_if(facts.get_processes(), [&](Member process) {
+         std::ranges::count_if(peer_reports.get_processes(), [&](Member process) {
            return get_order(process.node) < get_order(context_.self.node) &&
-                  facts.find_report(process)->is_proposer &&
+                  peer_reports.find_report(process)->is_proposer &&
                   std::ranges::count(suspicions, process, &Suspicion::suspect) == 0;
          });
 }
@@ -279,7 +287,7 @@ void ViewChanger::start_round(TimePoint now) {
                  attempts_.has_proposed);
 }
 
-void ViewChanger::start_phase_two(const ClusterFacts& facts, const Proposal& expected,
+void ViewChanger::start_phase_two(const PeerReportSet& peer_reports, const Proposal& expected,
                                   TimePoint now) {
   std::optional<Proposal> plan;
   if (round_->get_prior_proposal()) {
@@ -288,11 +296,11 @@ void ViewChanger::start_phase_two(const ClusterFacts& facts, const Proposal& exp
         .add();
     plan = round_->get_prior_proposal()->proposal;
   } else if (needs_cluster_recovery_) {
-    if (!has_voter_with_proposal(facts)) {
+    if (!has_voter_with_proposal(peer_reports)) {
       plan = expected;
     }
   } else if (!may_miss_provisional_view(*peers_.get_view(), round_->get_responders(),
-                                        facts.get_recovery_evidence())) {
+                                        peer_reports.get_recovery_evidence())) {
     plan = plan_from_fresh_replies(expected.view, now);
   }
   if (!plan) {
@@ -312,7 +320,7 @@ void ViewChanger::start_phase_two(const ClusterFacts& facts, const Proposal& exp
 // wait settles it in one view.
 std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expected, TimePoint now) {
   const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
-  std::optional<Proposal> plan = plan_view(peers_.collect_facts(since));
+  std::optional<Proposal> plan = plan_view(peers_.collect_peer_reports(since));
   attempts_.promised_at = std::min(attempts_.promised_at, now);
   const TimePoint reply_deadline = attempts_.promised_at + kWorkerHeartbeatInterval;
   // A node that refused the last probe may have started since, and can then avert an outage.

@@ -41,13 +41,13 @@ class ViewChanger {
   };
 
   std::optional<Proposal> advance(TimePoint now);
-  void update_reachability(const ClusterFacts& facts, TimePoint now);
-  std::optional<Proposal> plan_successor(const ClusterFacts& facts);
-  [[nodiscard]] bool has_quorum_of_votes(const ClusterFacts& facts) const;
-  [[nodiscard]] TimePoint get_start_time(const ClusterFacts& facts) const;
-  [[nodiscard]] int get_rank(const ClusterFacts& facts) const;
+  void update_reachability(const PeerReportSet& peer_reports, TimePoint now);
+  std::optional<Proposal> plan_successor(const PeerReportSet& peer_reports);
+  [[nodiscard]] bool has_quorum_of_votes(const PeerReportSet& peer_reports) const;
+  [[nodiscard]] TimePoint get_start_time(const PeerReportSet& peer_reports) const;
+  [[nodiscard]] int get_rank(const PeerReportSet& peer_reports) const;
   void start_round(TimePoint now);
-  void start_phase_two(const ClusterFacts& facts, const Proposal& expected, TimePoint now);
+  void start_phase_two(const PeerReportSet& peer_reports, const Proposal& expected, TimePoint now);
   std::optional<Proposal> plan_from_fresh_replies(const View& expected, TimePoint now);
   void run_round_timers(TimePoint now);
   void abandon_round();

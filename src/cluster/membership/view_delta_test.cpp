@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 
 namespace tessdb {
 namespace {
@@ -10,10 +10,10 @@ namespace {
 class ViewDeltaTest : public testing::Test {
  protected:
   ViewDeltaTest() {
-    facts_.set_refusing(300);
-    facts_.report_suspicion(299, 300, Fault::kStopped);
-    facts_.change_view();
-    message_.proposal = {facts_.get_view(), "suspended node 300"};
+    peer_reports_.set_refusing(300);
+    peer_reports_.report_suspicion(299, 300, Fault::kStopped);
+    peer_reports_.change_view();
+    message_.proposal = {peer_reports_.get_view(), "suspended node 300"};
     broadcast_.emplace(base_, message_);
   }
 
@@ -23,8 +23,8 @@ class ViewDeltaTest : public testing::Test {
   }
   ViewDelta get_delta() { return decode<ViewDelta>(get_frame(true).payload).value(); }
 
-  TestFacts facts_{192, 2};
-  const View base_ = facts_.get_view();
+  TestPeerReports peer_reports_{192, 2};
+  const View base_ = peer_reports_.get_view();
   ChosenView message_;
   std::optional<ViewBroadcast> broadcast_;
 };
@@ -37,7 +37,7 @@ TEST_F(ViewDeltaTest, SuspensionAmong384NodesTakesFewBytes) {
 }
 
 TEST_F(ViewDeltaTest, OtherViewDoesNotExpandIt) {
-  EXPECT_EQ(expand_view_delta(facts_.get_view(), get_delta()), std::nullopt);
+  EXPECT_EQ(expand_view_delta(peer_reports_.get_view(), get_delta()), std::nullopt);
   View view = base_;
   view.leader = {2};
   EXPECT_EQ(expand_view_delta(view, get_delta()), std::nullopt);

@@ -8,7 +8,7 @@
 #include "cluster/membership/placement_planner.h"
 #include "cluster/membership/site_planner.h"
 #include "cluster/membership/version_planner.h"
-#include "cluster/membership/view_draft.h"
+#include "cluster/membership/view_builder.h"
 #include "cluster/membership/witness_planner.h"
 #include "common/errors.h"
 
@@ -18,8 +18,11 @@ namespace {
 // Decides which replicas of each group are live.
 class ViewPlanner {
  public:
-  explicit ViewPlanner(const ClusterFacts& facts)
-      : facts_(facts), view_(facts.get_view()), draft_(facts), next_(draft_.get_next_view()) {}
+  explicit ViewPlanner(const PeerReportSet& peer_reports)
+      : peer_reports_(peer_reports),
+        view_(peer_reports.get_view()),
+        builder_(peer_reports),
+        next_(builder_.get_next_view()) {}
 
   // Witnesses come from the nodes that remain live, so all groups choose those first.
   std::optional<Proposal> plan_view() && {
@@ -30,29 +33,29 @@ class ViewPlanner {
                             &ViewPlanner::complete_promotion}) {
       apply_to_groups(step);
     }
-    plan_offline_groups(draft_);
-    plan_bad_disks(draft_);
-    if (!draft_.has_cause() && !facts_.has_unfinished_round()) {
-      plan_placement(draft_);
+    plan_offline_groups(builder_);
+    plan_bad_disks(builder_);
+    if (!builder_.has_cause() && !peer_reports_.has_unfinished_round()) {
+      plan_placement(builder_);
     }
     admit_arbitrator();
     forget_restarted_drained_nodes();
-    plan_witnesses(draft_);
-    cancel_interrupted_moves(draft_);
-    plan_discarded_epochs(draft_);
+    plan_witnesses(builder_);
+    cancel_interrupted_moves(builder_);
+    plan_discarded_epochs(builder_);
     apply_to_groups(&ViewPlanner::finish_group);
     choose_leader();
-    if (!draft_.has_cause() && facts_.has_unfinished_round()) {
-      draft_.add_cause(kCompletionCause);
+    if (!builder_.has_cause() && peer_reports_.has_unfinished_round()) {
+      builder_.add_cause(kCompletionCause);
     }
     if (would_lose_quorum()) {
       return plan_completion();
     }
-    if (draft_.has_cause()) {
-      return draft_.take_proposal();
+    if (builder_.has_cause()) {
+      return builder_.take_proposal();
     }
-    std::optional<Proposal> proposal = plan_site_change(facts_);
-    return proposal ? std::move(proposal) : plan_finalization(facts_);
+    std::optional<Proposal> proposal = plan_site_change(peer_reports_);
+    return proposal ? std::move(proposal) : plan_finalization(peer_reports_);
   }
 
  private:
@@ -61,10 +64,10 @@ class ViewPlanner {
   // Returns an unchanged view, so that a ballot finds the accepted proposal. The successors that
   // would give the plan its quorum may need that view to read their files.
   [[nodiscard]] std::optional<Proposal> plan_completion() const {
-    if (!facts_.has_unfinished_round()) {
+    if (!peer_reports_.has_unfinished_round()) {
       return std::nullopt;
     }
-    Proposal proposal{facts_.get_chosen_view(), kCompletionCause};
+    Proposal proposal{peer_reports_.get_chosen_view(), kCompletionCause};
     proposal.view.number = next_.number;
     return proposal;
   }
@@ -73,10 +76,10 @@ class ViewPlanner {
   // under it, nothing would serve, and they could not even promote the replicas that return.
   [[nodiscard]] bool would_lose_quorum() const {
     return !is_arbitrator_witness(view_) && is_arbitrator_witness(next_) &&
-           draft_.is_connected(next_.arbitrator) &&
-           std::ranges::count(facts_.get_recovery_evidence().declared_stopped, true) == 0 &&
-           !get_quorum_value(next_,
-                             [&](Member voter) { return facts_.find_report(voter) != nullptr; });
+           builder_.is_connected(next_.arbitrator) &&
+           std::ranges::count(peer_reports_.get_recovery_evidence().declared_stopped, true) == 0 &&
+           !get_quorum_value(
+               next_, [&](Member voter) { return peer_reports_.find_report(voter) != nullptr; });
   }
 
   void apply_to_groups(void (ViewPlanner::*step)(GroupId, GroupView&)) {
@@ -88,18 +91,18 @@ class ViewPlanner {
   }
 
   [[nodiscard]] const NodeHealth& get_health(Member member) const {
-    return draft_.get_health(member);
+    return builder_.get_health(member);
   }
 
   [[nodiscard]] bool has_reported(const std::vector<Member>& members,
                                   bool WorkerReport::*flag) const {
     return std::ranges::any_of(
-        members, [&](Member member) { return facts_.get_replication_report(member).*flag; });
+        members, [&](Member member) { return peer_reports_.get_replication_report(member).*flag; });
   }
 
   // Without witnesses, only the last online group gives up a node that may have its memory.
   [[nodiscard]] bool can_remove_ended_node(GroupId group_id) const {
-    return can_have_witnesses(draft_, group_id) || has_one_unsealed_group(view_);
+    return can_have_witnesses(builder_, group_id) || has_one_unsealed_group(view_);
   }
 
   // A node that is being promoted may still lack records, so its earlier suspension term stays.
@@ -108,28 +111,28 @@ class ViewPlanner {
     std::erase(group.live, member);
     // Unless it is declared stopped, even a silent arbitrator becomes the witness. Without a
     // suspension term, `member` could not prove that it has the commits before that.
-    if (facts_.has_lost_memory(member) ||
-        (!can_have_witnesses(draft_, group_id) &&
-         facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value])) {
-      draft_.add_cause(fmt::format("failed node {} ({})", member.node, reason));
+    if (peer_reports_.has_lost_memory(member) ||
+        (!can_have_witnesses(builder_, group_id) &&
+         peer_reports_.get_recovery_evidence().declared_stopped[kArbitratorId.value])) {
+      builder_.add_cause(fmt::format("failed node {} ({})", member.node, reason));
       return;
     }
     group.suspended.push_back(member);
     if (!view_.groups[group_id.value].is_promoting) {
       group.suspension_terms[member] = next_.number;
     }
-    draft_.add_cause(fmt::format("suspended node {} ({})", member.node, reason));
+    builder_.add_cause(fmt::format("suspended node {} ({})", member.node, reason));
   }
 
-  // The draft lists them already. They start their roles in a new term, like a promoted node.
+  // The builder lists them already. They start their roles in a new term, like a promoted node.
   void admit_successors() {
-    for (const Member successor : facts_.get_successors()) {
+    for (const Member successor : peer_reports_.get_successors()) {
       next_.topology.nodes[successor.node.value].description =
-          facts_.find_report(successor)->description;
-      draft_.add_cause(fmt::format("node {} has restored the logs of its exit", successor.node));
+          peer_reports_.find_report(successor)->description;
+      builder_.add_cause(fmt::format("node {} has restored the logs of its exit", successor.node));
     }
-    for (std::size_t index = 0; draft_.has_cause() && index < view_.groups.size(); ++index) {
-      if (view_.groups[index] != facts_.get_chosen_view().groups[index]) {
+    for (std::size_t index = 0; builder_.has_cause() && index < view_.groups.size(); ++index) {
+      if (view_.groups[index] != peer_reports_.get_chosen_view().groups[index]) {
         next_.groups[index].term = next_.number;
       }
     }
@@ -137,15 +140,15 @@ class ViewPlanner {
 
   void remove_lost_nodes(GroupId /*group_id*/, GroupView& group) {
     for (const Member member : std::vector(group.suspended)) {
-      if (facts_.has_lost_memory(member)) {
+      if (peer_reports_.has_lost_memory(member)) {
         std::erase(group.suspended, member);
-        draft_.add_cause(fmt::format("failed node {} (stopped)", member.node));
+        builder_.add_cause(fmt::format("failed node {} (stopped)", member.node));
       }
     }
   }
 
   [[nodiscard]] bool is_suspected_by(NodeId reporter, NodeId node) const {
-    const NodeReport* report = facts_.get_node(reporter).report;
+    const NodeReport* report = peer_reports_.get_node(reporter).report;
     return report != nullptr && (has_suspicion(*report, node, Fault::kUnreachable) ||
                                  has_suspicion(*report, node, Fault::kStopped));
   }
@@ -158,8 +161,9 @@ class ViewPlanner {
              !is_suspected_by(kArbitratorId, other.node);
     };
     return view_.get_group(member.node).is_witnessed_by_arbitrator() &&
-           draft_.is_connected(view_.arbitrator) && facts_.find_report(member) != nullptr &&
-           !facts_.has_lost_memory(member) && !is_suspected_by(kArbitratorId, member.node) &&
+           builder_.is_connected(view_.arbitrator) &&
+           peer_reports_.find_report(member) != nullptr && !peer_reports_.has_lost_memory(member) &&
+           !is_suspected_by(kArbitratorId, member.node) &&
            !is_suspected_by(view_.leader, member.node) &&
            std::ranges::any_of(view_.groups, [&](const GroupView& group) {
              return group.is_witnessed_by_arbitrator() && !group.is_offline() &&
@@ -176,12 +180,13 @@ class ViewPlanner {
   [[nodiscard]] bool is_loss_confirmed(Member member, Member candidate) const {
     const auto is_lacking = [&](GroupId group) {
       return is_quorum_group(view_.groups[group.value]) &&
-             std::ranges::all_of(facts_.get_members(group),
+             std::ranges::all_of(peer_reports_.get_members(group),
                                  [&](NodeId node) { return is_suspected_by(view_.leader, node); });
     };
     return !view_.get_group(member.node).is_witnessed_by_arbitrator() ||
-           !draft_.is_connected(view_.arbitrator) || facts_.has_lost_memory(member) ||
-           facts_.is_promotion_stalled(member) || is_suspected_by(kArbitratorId, member.node) ||
+           !builder_.is_connected(view_.arbitrator) || peer_reports_.has_lost_memory(member) ||
+           peer_reports_.is_promotion_stalled(member) ||
+           is_suspected_by(kArbitratorId, member.node) ||
            (!is_suspected_by(kArbitratorId, candidate.node) &&
             (std::ranges::any_of(view_.topology.list_groups(), is_lacking)
                  ? member.node == view_.leader
@@ -193,13 +198,13 @@ class ViewPlanner {
     const GroupView& group = next_.get_group(view_.leader);
     return &group != &next_.get_group(candidate.node) && !group.is_offline() &&
            group.live.size() == 1 && group.live.front().node == view_.leader &&
-           draft_.may_be_working(group.live.front()) &&
-           facts_.is_link_broken(candidate.node, view_.leader);
+           builder_.may_be_working(group.live.front()) &&
+           peer_reports_.is_link_broken(candidate.node, view_.leader);
   }
 
   // The promoted node verifies that it can complete its log, so a wrong choice costs only time.
   void promote_absent_node(GroupId group_id, GroupView& group) {
-    const std::optional<Member> candidate = facts_.find_promotion_candidate(group_id);
+    const std::optional<Member> candidate = peer_reports_.find_promotion_candidate(group_id);
     const auto remains_in_ack_set = [&](Member witness) {
       return get_health(witness).is_connected && is_live_process(next_, witness);
     };
@@ -212,9 +217,9 @@ class ViewPlanner {
              is_loss_confirmed(member, *candidate);
     };
     const auto is_worse = [&](Member member) {
-      const std::optional<LogState> state = facts_.find_log_state(member);
-      return group.is_promoting && !draft_.has_cause() && state != LogState::kRestoring &&
-             state > facts_.find_log_state(*candidate);
+      const std::optional<LogState> state = peer_reports_.find_log_state(member);
+      return group.is_promoting && !builder_.has_cause() && state != LogState::kRestoring &&
+             state > peer_reports_.find_log_state(*candidate);
     };
     if (!std::ranges::all_of(group.live,
                              [&](Member member) { return is_lost(member) || is_worse(member); })) {
@@ -223,7 +228,7 @@ class ViewPlanner {
     const auto has_ended = [&](Member member) {
       return get_health(member).fault == Fault::kStopped;
     };
-    if (!group.is_promoting && !can_have_safe_witnesses(draft_, group_id) &&
+    if (!group.is_promoting && !can_have_safe_witnesses(builder_, group_id) &&
         !group.is_witnessed_by_arbitrator() && !std::ranges::all_of(group.live, has_ended)) {
       return;
     }
@@ -234,27 +239,28 @@ class ViewPlanner {
       remove_live_node(group_id, member,
                        is_worse(member) ? "it lacks records" : to_string(get_health(member).fault));
     }
-    draft_.make_live(*candidate, "promoted");
+    builder_.make_live(*candidate, "promoted");
     group.is_promoting = true;
-    draft_.mark_connected(*candidate);
+    builder_.mark_connected(*candidate);
   }
 
   void remove_faulty_nodes(GroupId group_id, GroupView& group) {
-    if (!draft_.has_connected(group.live)) {
+    if (!builder_.has_connected(group.live)) {
       return;
     }
     // A short silence justifies a suspension only in a group that serves: the workers of
     // a group that restores its partitions are late by design.
-    const bool can_suspend = can_have_safe_witnesses(draft_, group_id);
+    const bool can_suspend = can_have_safe_witnesses(builder_, group_id);
     const bool is_serving = std::ranges::any_of(group.live, [&](Member member) {
-      return get_health(member).is_connected && facts_.find_report(member)->has_complete_memory;
+      return get_health(member).is_connected &&
+             peer_reports_.find_report(member)->has_complete_memory;
     });
     const Fault min_fault = is_serving ? Fault::kSilent : Fault::kSlow;
     for (const Member member : std::vector(group.live)) {
       if (const NodeHealth& health = get_health(member);
           !health.is_connected && health.fault >= min_fault &&
           !is_on_leader_side_of_split(member) &&
-          (can_suspend || facts_.has_lost_memory(member) ||
+          (can_suspend || peer_reports_.has_lost_memory(member) ||
            (health.fault == Fault::kStopped && can_remove_ended_node(group_id)))) {
         remove_live_node(group_id, member, to_string(health.fault));
       }
@@ -264,15 +270,15 @@ class ViewPlanner {
   // A restore that waits for its disk stops the group, as a primary at once and as a backup later.
   void remove_stalled_nodes(GroupId group_id, GroupView& group) {
     const auto has_working_disk = [&](Member peer) {
-      const NodeReport* report = facts_.find_report(peer);
-      return draft_.is_healthy(peer) && !report->has_bad_disk && !report->has_stalled_restore &&
+      const NodeReport* report = peer_reports_.find_report(peer);
+      return builder_.is_healthy(peer) && !report->has_bad_disk && !report->has_stalled_restore &&
              !report->cannot_sync_votes;
     };
     for (const Member member : std::vector(group.live)) {
-      if (const NodeReport* report = facts_.find_report(member);
+      if (const NodeReport* report = peer_reports_.find_report(member);
           report != nullptr && report->has_stalled_restore &&
           std::ranges::any_of(group.live, has_working_disk) &&
-          can_have_safe_witnesses(draft_, group_id)) {
+          can_have_safe_witnesses(builder_, group_id)) {
         remove_live_node(group_id, member, "its restore stalls");
       }
     }
@@ -281,18 +287,18 @@ class ViewPlanner {
   // A node may leave by choice only if a peer counts for both P1 and P2. It waits for a view
   // without other changes, because a promotion may rely on it as a witness.
   void remove_leaving_nodes(GroupId group_id, GroupView& group) {
-    if (draft_.has_cause() || !can_remove_ended_node(group_id)) {
+    if (builder_.has_cause() || !can_remove_ended_node(group_id)) {
       return;
     }
     for (const Member member : std::vector(group.live)) {
-      const NodeReport* report = facts_.find_report(member);
+      const NodeReport* report = peer_reports_.find_report(member);
       if (report != nullptr &&
-          ((report->is_draining && are_primaries_switchable(facts_, member.node)) ||
+          ((report->is_draining && are_primaries_switchable(peer_reports_, member.node)) ||
            (report->yields_to_peer &&
-            (report->has_lossy_link ? can_have_safe_witnesses(draft_, group_id)
-                                    : can_have_fast_witnesses(draft_, group_id)))) &&
+            (report->has_lossy_link ? can_have_safe_witnesses(builder_, group_id)
+                                    : can_have_fast_witnesses(builder_, group_id)))) &&
           std::ranges::any_of(group.live, [&](Member peer) {
-            return peer != member && can_take_over(draft_, peer);
+            return peer != member && can_take_over(builder_, peer);
           })) {
         remove_live_node(group_id, member,
                          report->is_draining      ? "drained"
@@ -307,9 +313,9 @@ class ViewPlanner {
 
   // The leader may have suspended a node for the return of a replica that only it reaches.
   [[nodiscard]] bool must_leader_admit() const {
-    const NodeReport* leader = facts_.get_node(view_.leader).report;
-    return facts_.get_proposer() != view_.leader && leader != nullptr && leader->is_proposer &&
-           std::ranges::any_of(view_.groups, &GroupView::is_sealed);
+    const NodeReport* leader = peer_reports_.get_node(view_.leader).report;
+    return peer_reports_.get_proposer() != view_.leader && leader != nullptr &&
+           leader->is_proposer && std::ranges::any_of(view_.groups, &GroupView::is_sealed);
   }
 
   void admit_learners(GroupId group_id, GroupView& group) {
@@ -317,13 +323,13 @@ class ViewPlanner {
         group != view_.groups[group_id.value]) {
       return;
     }
-    for (const NodeId node : facts_.get_members(group_id)) {
-      const Member learner{node, facts_.get_node(node).incarnation};
+    for (const NodeId node : peer_reports_.get_members(group_id)) {
+      const Member learner{node, peer_reports_.get_node(node).incarnation};
       if (find_member(group.live, node) == nullptr && is_ready(group_id, learner) &&
-          draft_.is_admissible(learner) && !facts_.find_report(learner)->yields_to_peer) {
-        draft_.make_live(learner,
-                         contains_member(group.suspended, learner) ? "resumed" : "admitted");
-        draft_.mark_connected(learner);
+          builder_.is_admissible(learner) && !peer_reports_.find_report(learner)->yields_to_peer) {
+        builder_.make_live(learner,
+                           contains_member(group.suspended, learner) ? "resumed" : "admitted");
+        builder_.mark_connected(learner);
       }
     }
   }
@@ -333,13 +339,14 @@ class ViewPlanner {
     for (const PartitionId partition : view_.topology.list_partitions(group_id)) {
       const Member primary = *find_member(group.live, view_.get_primary(partition));
       const WorkerReport::ReadyLearner expected{partition, learner};
-      if (std::ranges::count(facts_.get_replication_report(primary).ready_learners, expected) ==
-          0) {
+      if (std::ranges::count(peer_reports_.get_replication_report(primary).ready_learners,
+                             expected) == 0) {
         return false;
       }
     }
     // In a group without partitions, only the learner's own report shows that it has the view.
-    return !group.primaries.empty() || facts_.get_replication_report(learner).term == group.term;
+    return !group.primaries.empty() ||
+           peer_reports_.get_replication_report(learner).term == group.term;
   }
 
   void complete_promotion(GroupId group_id, GroupView& group) {
@@ -347,7 +354,8 @@ class ViewPlanner {
         has_reported(group.live, &WorkerReport::is_started)) {
       group.is_promoting = false;
       group.former_live_sets.clear();
-      draft_.add_cause(fmt::format("completed the promotion of node {}", group.live.front().node));
+      builder_.add_cause(
+          fmt::format("completed the promotion of node {}", group.live.front().node));
     }
   }
 
@@ -355,14 +363,14 @@ class ViewPlanner {
   void admit_arbitrator() {
     if (next_.arbitrator != view_.arbitrator) {
       next_.topology.nodes[kArbitratorId.value].description =
-          facts_.find_report(next_.arbitrator)->description;
-      draft_.add_cause("admitted a new arbitrator process");
+          peer_reports_.find_report(next_.arbitrator)->description;
+      builder_.add_cause("admitted a new arbitrator process");
     }
   }
 
   void forget_restarted_drained_nodes() {
     std::erase_if(next_.drained_processes, [&](Member drained) {
-      const NodeFacts& node = facts_.get_node(drained.node);
+      const PeerState& node = peer_reports_.get_node(drained.node);
       return !next_.topology.is_member(drained.node) || is_live_process(next_, drained) ||
              (node.report != nullptr && !node.report->is_draining);
     });
@@ -386,7 +394,7 @@ class ViewPlanner {
       return !contains_member(group.suspended, entry.first) &&
              !(group.is_promoting && contains_member(group.live, entry.first));
     });
-    plan_primary_switches(draft_, group_id);
+    plan_primary_switches(builder_, group_id);
     assign_primaries(next_.topology, group_id, group);
     TESSDB_CHECK(group.suspended.empty() || !group.witnesses.empty(),
                  "group {} has a suspended node and no witness", group_id);
@@ -394,7 +402,7 @@ class ViewPlanner {
       group.term = next_.number;
     } else if (has_reported(group.live, &WorkerReport::needs_new_term)) {
       group.term = next_.number;
-      draft_.add_cause(fmt::format("released a stalled learner of group {}", group_id));
+      builder_.add_cause(fmt::format("released a stalled learner of group {}", group_id));
     }
   }
 
@@ -412,21 +420,22 @@ class ViewPlanner {
   // split.
   void replace_slow_leader(Member leader) {
     const std::vector<Member> nodes = list_live_nodes(next_);
-    const bool is_slow = has_given_up_primaries(leader.node) ||
-                         (draft_.is_slow(leader) && next_.get_group(leader.node).live.size() == 1);
-    if (draft_.has_cause() || facts_.get_proposer() != leader.node || !is_slow ||
-        !std::ranges::all_of(nodes, [&](Member node) { return draft_.is_connected(node); })) {
+    const bool is_slow =
+        has_given_up_primaries(leader.node) ||
+        (builder_.is_slow(leader) && next_.get_group(leader.node).live.size() == 1);
+    if (builder_.has_cause() || peer_reports_.get_proposer() != leader.node || !is_slow ||
+        !std::ranges::all_of(nodes, [&](Member node) { return builder_.is_connected(node); })) {
       return;
     }
     const auto successor = std::ranges::find_if(nodes, [&](Member node) {
       const GroupView& group = next_.get_group(node.node);
-      return draft_.is_healthy(node) && !draft_.is_slow(node) && !group.is_offline() &&
+      return builder_.is_healthy(node) && !builder_.is_slow(node) && !group.is_offline() &&
              is_quorum_group(group) && &group != &next_.get_group(leader.node) &&
              !has_given_up_primaries(node.node);
     });
     if (successor != nodes.end()) {
       next_.leader = successor->node;
-      draft_.add_cause(
+      builder_.add_cause(
           fmt::format("node {} is slow; node {} is the leader", leader.node, successor->node));
     }
   }
@@ -439,35 +448,35 @@ class ViewPlanner {
     }
     // The arbitrator may reach a leader that this side of a split does not.
     const GroupView& leader_group = next_.get_group(view_.leader);
-    if (leader != nullptr && !draft_.is_connected(*leader) &&
+    if (leader != nullptr && !builder_.is_connected(*leader) &&
         leader_group.is_witnessed_by_arbitrator() && !leader_group.is_offline()) {
       return;
     }
     const std::vector<Member> candidates = list_live_nodes(next_);
     const Member best = *std::ranges::max_element(candidates, {}, [&](Member member) {
-      return std::tuple(draft_.is_healthy(member), get_health(member).is_connected,
-                        !draft_.is_slow(member), member.node == facts_.get_proposer());
+      return std::tuple(builder_.is_healthy(member), get_health(member).is_connected,
+                        !builder_.is_slow(member), member.node == peer_reports_.get_proposer());
     });
     // The two sides of a split may both have a quorum while neither can commit.
     const bool can_commit =
         std::ranges::all_of(next_.get_group(best.node).get_ack_set(),
-                            [&](Member member) { return draft_.is_connected(member); });
-    if (leader == nullptr || (draft_.is_healthy(best) && can_commit)) {
+                            [&](Member member) { return builder_.is_connected(member); });
+    if (leader == nullptr || (builder_.is_healthy(best) && can_commit)) {
       next_.leader = best.node;
-      draft_.add_cause(fmt::format("node {} is the leader", best.node));
+      builder_.add_cause(fmt::format("node {} is the leader", best.node));
     }
   }
 
-  const ClusterFacts& facts_;
+  const PeerReportSet& peer_reports_;
   const View& view_;
-  ViewDraft draft_;
+  ViewBuilder builder_;
   View& next_;
 };
 
 }  // namespace
 
-std::optional<Proposal> plan_view(const ClusterFacts& facts) {
-  return ViewPlanner(facts).plan_view();
+std::optional<Proposal> plan_view(const PeerReportSet& peer_reports) {
+  return ViewPlanner(peer_reports).plan_view();
 }
 
 void assign_primaries(const Topology& topology, GroupId group_id, GroupView& group) {

@@ -8,7 +8,7 @@
 
 namespace tessdb {
 
-// The actor of kVoterStoreLane. It reads and syncs the voter state for the control thread. Updates
+// The actor of kVoterStoreActor. It reads and syncs the voter state for the control thread. Updates
 // alternate between two files, so a torn write leaves the previous state intact.
 class VoterStore final : public Actor {
  public:

@@ -34,20 +34,20 @@ std::vector<GroupCensus> take_census(const View& view) {
 class WitnessPlanner {
  public:
   // `census` is that of the next view.
-  WitnessPlanner(ViewDraft& draft, const std::vector<GroupCensus>& census, GroupId group_id)
-      : draft_(draft),
+  WitnessPlanner(ViewBuilder& builder, const std::vector<GroupCensus>& census, GroupId group_id)
+      : builder_(builder),
         census_(census),
-        facts_(draft.get_facts()),
-        next_(draft.get_next_view()),
+        peer_reports_(builder.get_peer_reports()),
+        next_(builder.get_next_view()),
         group_id_(group_id),
-        previous_(facts_.get_view().groups[group_id.value]),
+        previous_(peer_reports_.get_view().groups[group_id.value]),
         group_(next_.groups[group_id.value]) {}
 
   void plan_witnesses() {
     if ((group_.live.size() == census_[group_id_.value].member_count || group_.is_vacant()) &&
         !group_.is_promoting && !has_lagging_disk()) {
-      if (!group_.witnesses.empty() && !draft_.has_cause()) {
-        draft_.add_cause(fmt::format("released the witnesses of group {}", group_id_));
+      if (!group_.witnesses.empty() && !builder_.has_cause()) {
+        builder_.add_cause(fmt::format("released the witnesses of group {}", group_id_));
       }
       return release_witnesses();
     }
@@ -57,12 +57,12 @@ class WitnessPlanner {
       install_witnesses(std::move(witnesses));
     } else if (is_backfill_complete()) {
       group_.former_witnesses.clear();
-      draft_.add_cause(fmt::format("released the former witnesses of group {}", group_id_));
+      builder_.add_cause(fmt::format("released the former witnesses of group {}", group_id_));
     }
     std::size_t lost_count = 0;
     for (WitnessSet& set : group_.former_witnesses) {
-      if (facts_.has_restored_arbitrator_log(group_id_)) {
-        std::ranges::replace(set.members, facts_.get_view().arbitrator, next_.arbitrator);
+      if (peer_reports_.has_restored_arbitrator_log(group_id_)) {
+        std::ranges::replace(set.members, peer_reports_.get_view().arbitrator, next_.arbitrator);
       }
       lost_count += std::erase_if(set.members, [&](Member member) {
         const Member* listed = find_member(next_, member.node);
@@ -70,14 +70,14 @@ class WitnessPlanner {
       });
     }
     // A promotion would wait for their answers.
-    if (lost_count > 0 && !draft_.has_cause()) {
-      draft_.add_cause(fmt::format("a former witness of group {} has stopped", group_id_));
+    if (lost_count > 0 && !builder_.has_cause()) {
+      builder_.add_cause(fmt::format("a former witness of group {} has stopped", group_id_));
     }
   }
 
  private:
   using Members = std::vector<Member>;
-  using Eligibility = bool (ViewDraft::*)(Member) const;
+  using Eligibility = bool (ViewBuilder::*)(Member) const;
 
   [[nodiscard]] bool has_all_replicas() const {
     return group_.live.size() == census_[group_id_.value].member_count && !group_.is_promoting &&
@@ -89,9 +89,9 @@ class WitnessPlanner {
   [[nodiscard]] bool has_lagging_disk() const {
     const bool had_lagging_disk =
         !previous_.witnesses.empty() &&
-        previous_.live.size() == facts_.get_view().topology.list_members(group_id_).size();
+        previous_.live.size() == peer_reports_.get_view().topology.list_members(group_id_).size();
     return std::ranges::any_of(group_.live, [&](Member member) {
-      const NodeReport* report = facts_.find_report(member);
+      const NodeReport* report = peer_reports_.find_report(member);
       return report == nullptr ? had_lagging_disk
                                : report->replication.needs_witnesses ||
                                      (had_lagging_disk && !report->has_complete_disk);
@@ -101,11 +101,11 @@ class WitnessPlanner {
   [[nodiscard]] bool has_lost_log(Member holder) const {
     // Its successor may have the log, which is known only in the view that admits that process.
     if (holder.node == kArbitratorId) {
-      return facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value];
+      return peer_reports_.get_recovery_evidence().declared_stopped[kArbitratorId.value];
     }
-    const Member* listed = find_member(facts_.get_view(), holder.node);
-    return listed != nullptr && *listed == holder && facts_.find_report(holder) == nullptr &&
-           facts_.has_lost_memory(holder);
+    const Member* listed = find_member(peer_reports_.get_view(), holder.node);
+    return listed != nullptr && *listed == holder && peer_reports_.find_report(holder) == nullptr &&
+           peer_reports_.has_lost_memory(holder);
   }
 
   [[nodiscard]] bool are_safe(const Members& witnesses) const {
@@ -129,14 +129,14 @@ class WitnessPlanner {
   // commit.
   [[nodiscard]] bool can_drop_witnesses() const {
     return has_one_unsealed_group(next_) && !group_.is_promoting && !group_.is_offline() &&
-           (group_.live.size() > 1 || !facts_.get_view().absent_voters.empty() ||
-            facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value]);
+           (group_.live.size() > 1 || !peer_reports_.get_view().absent_voters.empty() ||
+            peer_reports_.get_recovery_evidence().declared_stopped[kArbitratorId.value]);
   }
 
   // With a bad disk, it withholds its acknowledgements.
   [[nodiscard]] bool should_avoid_arbitrator() const {
-    const NodeReport* report = facts_.find_report(next_.arbitrator);
-    return draft_.is_arbitrator_resigning() ||
+    const NodeReport* report = peer_reports_.find_report(next_.arbitrator);
+    return builder_.is_arbitrator_resigning() ||
            (report != nullptr &&
             (report->replication.has_bad_witness_disk || report->cannot_sync_votes));
   }
@@ -144,7 +144,7 @@ class WitnessPlanner {
   // Returns true if a record of the current term is committed in every partition.
   [[nodiscard]] bool has_term_started() const {
     return std::ranges::any_of(previous_.live, [&](Member member) {
-      return facts_.get_replication_report(member).is_started;
+      return peer_reports_.get_replication_report(member).is_started;
     });
   }
 
@@ -158,15 +158,15 @@ class WitnessPlanner {
     });
     // New witnesses get their log from a primary, and the ack set must keep one of its members.
     const bool has_primary = std::ranges::any_of(group_.live, [&](Member member) {
-      return contains_member(previous_.live, member) && draft_.is_connected(member);
+      return contains_member(previous_.live, member) && builder_.is_connected(member);
     });
     Members best = find_best_candidate(remaining, has_primary);
     // A group without an absent replica is safe by itself. A witness that cannot write the log for
     // its lagging disk protects nothing, and would stop its commits.
     if (has_primary && has_all_replicas() && std::ranges::any_of(best, [&](Member witness) {
-          return draft_.is_healthy(witness) && !draft_.can_store_log(witness);
+          return builder_.is_healthy(witness) && !builder_.can_store_log(witness);
         })) {
-      return find_best_witnesses(&ViewDraft::can_store_log);
+      return find_best_witnesses(&ViewBuilder::can_store_log);
     }
     if (remaining.empty() || has_primary) {
       return best;
@@ -185,14 +185,14 @@ class WitnessPlanner {
   [[nodiscard]] Members find_best_candidate(const Members& remaining, bool has_primary) const {
     const bool has_fault =
         remaining != group_.witnesses || std::ranges::any_of(remaining, [&](Member witness) {
-          return draft_.get_health(witness).fault != Fault::kNone ||
+          return builder_.get_health(witness).fault != Fault::kNone ||
                  next_.topology.nodes[witness.node.value].stage != NodeStage::kActive;
         });
     // Commits wait for faulty witnesses as long as an absent replica may need their log.
     // A short silence of the arbitrator is not worth its log in any case.
     const bool must_wait = has_promotable_replica() ||
                            (group_.is_witnessed_by_arbitrator() &&
-                            draft_.get_health(next_.arbitrator).fault < Fault::kUnreachable);
+                            builder_.get_health(next_.arbitrator).fault < Fault::kUnreachable);
     const bool can_stay = !(group_.is_witnessed_by_arbitrator() && should_avoid_arbitrator());
     const auto is_acceptable = [&](const Members& members) {
       return !members.empty() && is_ack_set_safe_with(members);
@@ -207,22 +207,23 @@ class WitnessPlanner {
     if (is_acceptable(safe)) {
       return safe;
     }
-    if (Members whole = find_best_whole_group(&ViewDraft::is_connected); is_acceptable(whole)) {
+    if (Members whole = find_best_whole_group(&ViewBuilder::is_connected); is_acceptable(whole)) {
       return whole;
     }
     // As a new witness, an unreachable arbitrator would become necessary for a quorum.
-    if (must_wait && is_arbitrator_witness(facts_.get_view()) && !should_avoid_arbitrator()) {
+    if (must_wait && is_arbitrator_witness(peer_reports_.get_view()) &&
+        !should_avoid_arbitrator()) {
       return {next_.arbitrator};
     }
-    if (can_stay && (!has_fault || (must_wait && draft_.has_connected(remaining))) &&
+    if (can_stay && (!has_fault || (must_wait && builder_.has_connected(remaining))) &&
         is_acceptable(remaining)) {
       return remaining;
     }
-    if (Members healthy = find_best_witnesses(&ViewDraft::is_healthy); is_acceptable(healthy)) {
+    if (Members healthy = find_best_witnesses(&ViewBuilder::is_healthy); is_acceptable(healthy)) {
       return healthy;
     }
     if (remaining.empty()) {
-      if (Members connected = find_best_witnesses(&ViewDraft::is_connected);
+      if (Members connected = find_best_witnesses(&ViewBuilder::is_connected);
           is_acceptable(connected)) {
         return connected;
       }
@@ -233,14 +234,14 @@ class WitnessPlanner {
       if (is_acceptable(remaining)) {
         return remaining;
       }
-      if (Members running = find_best_witnesses(&ViewDraft::may_be_running);
+      if (Members running = find_best_witnesses(&ViewBuilder::may_be_running);
           is_acceptable(running)) {
         return running;
       }
       // A declared arbitrator does not return.
       needs_none = has_primary && !group_.is_promoting && !group_.is_offline() &&
                    (next_.is_discarding_epochs ||
-                    facts_.get_recovery_evidence().declared_stopped[kArbitratorId.value]);
+                    peer_reports_.get_recovery_evidence().declared_stopped[kArbitratorId.value]);
     }
     return needs_none && is_ack_set_safe_with({}) ? Members() : Members{next_.arbitrator};
   }
@@ -252,32 +253,32 @@ class WitnessPlanner {
   }
 
   [[nodiscard]] bool has_slow_member(const Members& members) const {
-    return std::ranges::any_of(members, [&](Member member) { return draft_.is_slow(member); });
+    return std::ranges::any_of(members, [&](Member member) { return builder_.is_slow(member); });
   }
 
   // Returns an empty set if there are none.
   [[nodiscard]] Members find_safe_witnesses() const {
     const auto can_arbitrator_store_log = [&] {
-      return draft_.can_store_log(next_.arbitrator) &&
+      return builder_.can_store_log(next_.arbitrator) &&
              std::ranges::none_of(group_.live, [&](Member replica) {
-               return facts_.is_link_broken(replica.node, kArbitratorId);
+               return peer_reports_.is_link_broken(replica.node, kArbitratorId);
              });
     };
-    if (Members best = find_best_whole_group(&ViewDraft::can_store_log); !best.empty()) {
+    if (Members best = find_best_whole_group(&ViewBuilder::can_store_log); !best.empty()) {
       const Members arbitrator{next_.arbitrator};
       return has_promotable_replica() && is_relief(best, arbitrator) && can_arbitrator_store_log()
                  ? arbitrator
                  : best;
     }
-    if (Members best = find_best_whole_group(&ViewDraft::is_healthy);
+    if (Members best = find_best_whole_group(&ViewBuilder::is_healthy);
         !best.empty() && !can_arbitrator_store_log()) {
       return best;
     }
     const auto lacks_link = [&](Member replica) {
-      return draft_.is_connected(replica) &&
-             has_suspicion(*facts_.find_report(replica), kArbitratorId, Fault::kUnreachable);
+      return builder_.is_connected(replica) &&
+             has_suspicion(*peer_reports_.find_report(replica), kArbitratorId, Fault::kUnreachable);
     };
-    return draft_.can_arbitrator_witness() && !should_avoid_arbitrator() &&
+    return builder_.can_arbitrator_witness() && !should_avoid_arbitrator() &&
                    (has_promotable_replica() || std::ranges::none_of(group_.live, lacks_link))
                ? Members{next_.arbitrator}
                : Members{};
@@ -287,22 +288,24 @@ class WitnessPlanner {
   // replicas are about to return too, so their logs are not copied.
   [[nodiscard]] bool is_improvement(const Members& safe) const {
     const auto is_returning = [&](Member voter) {
-      const NodeReport* report = facts_.find_report(voter);
+      const NodeReport* report = peer_reports_.find_report(voter);
       return !contains_member(group_.live, voter) && report != nullptr && !report->yields_to_peer;
     };
     const auto is_settled = [&](Member witness) {
-      return facts_.find_report(witness)->has_complete_disk && draft_.can_store_log(witness);
+      return peer_reports_.find_report(witness)->has_complete_disk &&
+             builder_.can_store_log(witness);
     };
     // It delays the durable epochs, and withholds its acknowledgements once its memory is full.
     const auto has_bad_disk = [&](Member witness) {
-      const NodeReport* report = facts_.find_report(witness);
+      const NodeReport* report = peer_reports_.find_report(witness);
       return report != nullptr &&
              (report->replication.has_bad_witness_disk ||
               (witness.node != kArbitratorId &&
                contains_member(next_.get_group(witness.node).bad_disks, witness)));
     };
     if (std::ranges::any_of(group_.witnesses, has_bad_disk) &&
-        std::ranges::all_of(safe, [&](Member witness) { return draft_.can_store_log(witness); })) {
+        std::ranges::all_of(safe,
+                            [&](Member witness) { return builder_.can_store_log(witness); })) {
       return true;
     }
     return has_term_started() &&
@@ -349,7 +352,7 @@ class WitnessPlanner {
     return find_best_members([&](GroupId id) {
       const Members& live = next_.groups[id.value].live;
       return census_[id.value].is_whole &&
-                     std::ranges::all_of(live, std::bind_front(is_eligible, &draft_))
+                     std::ranges::all_of(live, std::bind_front(is_eligible, &builder_))
                  ? live
                  : Members();
     });
@@ -358,7 +361,7 @@ class WitnessPlanner {
   [[nodiscard]] Members find_best_witnesses(Eligibility is_eligible) const {
     return find_best_members([&](GroupId id) {
       Members members = next_.groups[id.value].live;
-      std::erase_if(members, std::not_fn(std::bind_front(is_eligible, &draft_)));
+      std::erase_if(members, std::not_fn(std::bind_front(is_eligible, &builder_)));
       return members;
     });
   }
@@ -411,7 +414,7 @@ class WitnessPlanner {
     if (witnesses.empty()) {
       TESSDB_CHECK(!group_.is_promoting, "group {} would lose its witnesses", group_id_);
       group_.suspended.clear();
-      draft_.add_cause(fmt::format("group {} has no witness", group_id_));
+      builder_.add_cause(fmt::format("group {} has no witness", group_id_));
       return release_witnesses();
     }
     if (has_term_started()) {
@@ -419,13 +422,13 @@ class WitnessPlanner {
     }
     if (!group_.witnesses.empty()) {
       group_.former_witnesses.push_back({group_.witness_term, group_.witnesses});
-      draft_.add_cause(fmt::format("replaced the witnesses of group {}", group_id_));
+      builder_.add_cause(fmt::format("replaced the witnesses of group {}", group_id_));
     } else if (group_.live == previous_.live) {
-      draft_.add_cause(fmt::format("added witnesses to group {}", group_id_));
+      builder_.add_cause(fmt::format("added witnesses to group {}", group_id_));
     }
     // After commits without witnesses, the new ones backfill from the primary.
     if (group_.witnesses.empty() && previous_.has_ack_set() &&
-        !take_census(facts_.get_view())[group_id_.value].is_whole) {
+        !take_census(peer_reports_.get_view())[group_id_.value].is_whole) {
       group_.former_witnesses.push_back({previous_.term});
     }
     group_.witnesses = std::move(witnesses);
@@ -448,78 +451,79 @@ class WitnessPlanner {
   [[nodiscard]] bool is_backfill_complete() const {
     return !group_.former_witnesses.empty() && has_term_started() &&
            std::ranges::all_of(group_.witnesses, [&](Member witness) {
-             return std::ranges::count(facts_.get_replication_report(witness).backfilled_groups,
-                                       std::pair(group_id_, group_.witness_term)) > 0;
+             return std::ranges::count(
+                        peer_reports_.get_replication_report(witness).backfilled_groups,
+                        std::pair(group_id_, group_.witness_term)) > 0;
            });
   }
 
-  ViewDraft& draft_;
+  ViewBuilder& builder_;
   const std::vector<GroupCensus>& census_;
-  const ClusterFacts& facts_;
+  const PeerReportSet& peer_reports_;
   View& next_;
   GroupId group_id_;
   const GroupView& previous_;
   GroupView& group_;
-  WitnessRoom room_{facts_, next_, group_id_};
+  WitnessRoom room_{peer_reports_, next_, group_id_};
 };
 
-bool has_safe_witnesses(const ViewDraft& draft, GroupId group_id, bool accepts_slow_members) {
-  const View& next = draft.get_next_view();
+bool has_safe_witnesses(const ViewBuilder& builder, GroupId group_id, bool accepts_slow_members) {
+  const View& next = builder.get_next_view();
   const auto is_fast_enough = [&](Member member) {
-    return accepts_slow_members || !draft.is_slow(member);
+    return accepts_slow_members || !builder.is_slow(member);
   };
-  if (draft.can_arbitrator_witness() && is_fast_enough(next.arbitrator)) {
+  if (builder.can_arbitrator_witness() && is_fast_enough(next.arbitrator)) {
     return true;
   }
   const std::vector<GroupCensus> census = take_census(next);
   return std::ranges::any_of(next.topology.list_groups(), [&](GroupId other) {
     return other != group_id && census[other.value].is_whole &&
            std::ranges::all_of(next.groups[other.value].live, [&](Member member) {
-             return draft.is_healthy(member) && is_fast_enough(member);
+             return builder.is_healthy(member) && is_fast_enough(member);
            });
   });
 }
 
 }  // namespace
 
-bool can_have_safe_witnesses(const ViewDraft& draft, GroupId group_id) {
-  return has_safe_witnesses(draft, group_id, /*accepts_slow_members=*/true);
+bool can_have_safe_witnesses(const ViewBuilder& builder, GroupId group_id) {
+  return has_safe_witnesses(builder, group_id, /*accepts_slow_members=*/true);
 }
 
-bool can_have_fast_witnesses(const ViewDraft& draft, GroupId group_id) {
-  return has_safe_witnesses(draft, group_id, /*accepts_slow_members=*/false);
+bool can_have_fast_witnesses(const ViewBuilder& builder, GroupId group_id) {
+  return has_safe_witnesses(builder, group_id, /*accepts_slow_members=*/false);
 }
 
-bool can_have_witnesses(const ViewDraft& draft, GroupId group_id) {
-  const GroupView& group = draft.get_next_view().groups[group_id.value];
-  return !group.witnesses.empty() || draft.can_arbitrator_witness() ||
-         std::ranges::any_of(draft.get_next_view().groups, [&](const GroupView& other) {
-           return &other != &group && draft.has_connected(other.live);
+bool can_have_witnesses(const ViewBuilder& builder, GroupId group_id) {
+  const GroupView& group = builder.get_next_view().groups[group_id.value];
+  return !group.witnesses.empty() || builder.can_arbitrator_witness() ||
+         std::ranges::any_of(builder.get_next_view().groups, [&](const GroupView& other) {
+           return &other != &group && builder.has_connected(other.live);
          });
 }
 
-void plan_witnesses(ViewDraft& draft) {
-  const View& view = draft.get_facts().get_view();
-  View& next = draft.get_next_view();
-  mark_lost_nodes(draft.get_facts(), next);
-  next.absent_voters = choose_absent_voters(draft);
+void plan_witnesses(ViewBuilder& builder) {
+  const View& view = builder.get_peer_reports().get_view();
+  View& next = builder.get_next_view();
+  mark_lost_nodes(builder.get_peer_reports(), next);
+  next.absent_voters = choose_absent_voters(builder);
   const std::vector<GroupCensus> census = take_census(next);
   for (GroupId group; group.value < view.topology.group_count; ++group.value) {
-    WitnessPlanner(draft, census, group).plan_witnesses();
+    WitnessPlanner(builder, census, group).plan_witnesses();
   }
-  unmark_lost_nodes(draft.get_facts(), next);
+  unmark_lost_nodes(builder.get_peer_reports(), next);
   if (next.lost_nodes != view.lost_nodes) {
-    draft.add_cause(fmt::format("{} absent nodes count as lost", next.lost_nodes.size()));
+    builder.add_cause(fmt::format("{} absent nodes count as lost", next.lost_nodes.size()));
   }
   if (!is_arbitrator_witness(next)) {
     next.absent_voters.clear();
-  } else if (next.absent_voters != view.absent_voters && !draft.has_cause()) {
-    draft.add_cause(fmt::format("{} absent nodes vote", next.absent_voters.size()));
+  } else if (next.absent_voters != view.absent_voters && !builder.has_cause()) {
+    builder.add_cause(fmt::format("{} absent nodes vote", next.absent_voters.size()));
   }
 }
 
-void plan_recovery_witnesses(const ClusterFacts& facts, View& next) {
-  mark_lost_nodes(facts, next);
+void plan_recovery_witnesses(const PeerReportSet& peer_reports, View& next) {
+  mark_lost_nodes(peer_reports, next);
   const std::vector<GroupId> groups = next.topology.list_groups();
   const std::vector<GroupCensus> census = take_census(next);
   for (std::size_t index = 0; index < groups.size(); ++index) {
@@ -537,7 +541,7 @@ void plan_recovery_witnesses(const ClusterFacts& facts, View& next) {
       }
     }
   }
-  unmark_lost_nodes(facts, next);
+  unmark_lost_nodes(peer_reports, next);
 }
 
 }  // namespace tessdb

@@ -14,13 +14,13 @@ struct LogSize {
   std::uint64_t max_bytes = 0;  // 0 until a witness has reported the log.
 };
 
-LogSize find_log_size(const ClusterFacts& facts, GroupId group) {
+LogSize find_log_size(const PeerReportSet& peer_reports, GroupId group) {
   LogSize size;
-  if (group.value >= facts.get_view().groups.size()) {
+  if (group.value >= peer_reports.get_view().groups.size()) {
     return size;
   }
-  for (const Member holder : facts.get_view().groups[group.value].list_log_holders()) {
-    if (const NodeReport* report = facts.find_report(holder)) {
+  for (const Member holder : peer_reports.get_view().groups[group.value].list_log_holders()) {
+    if (const NodeReport* report = peer_reports.find_report(holder)) {
       const WitnessSpace& space = report->witness_space;
       if (const auto entry = space.group_bytes.find(group); entry != space.group_bytes.end()) {
         size = {std::max(size.bytes, entry->second),
@@ -50,7 +50,7 @@ bool WitnessRoom::is_relief(const std::vector<Member>& source,
 double WitnessRoom::estimate_usage(const std::vector<Member>& witnesses) const {
   double usage = 0;
   for (const Member witness : witnesses) {
-    const NodeReport* report = facts_.find_report(witness);
+    const NodeReport* report = peer_reports_.find_report(witness);
     if (report == nullptr) {
       continue;
     }
@@ -59,7 +59,7 @@ double WitnessRoom::estimate_usage(const std::vector<Member>& witnesses) const {
     double max_bytes = 1;
     for (GroupId group; group.value < next_.groups.size(); ++group.value) {
       if (group == group_ || contains_member(next_.groups[group.value].witnesses, witness)) {
-        const LogSize size = find_log_size(facts_, group);
+        const LogSize size = find_log_size(peer_reports_, group);
         bytes += static_cast<double>(size.bytes);
         max_bytes += static_cast<double>(std::max(size.max_bytes, size.bytes));
       }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/membership/cluster_facts.h"
+#include "cluster/membership/peer_report_set.h"
 
 namespace tessdb {
 
@@ -8,9 +8,9 @@ namespace tessdb {
 // logs that `next` already gives them. The thresholds differ, so that no log moves back and forth.
 class WitnessRoom {
  public:
-  // `facts` and `next` must outlive this object.
-  WitnessRoom(const ClusterFacts& facts, const View& next, GroupId group)
-      : facts_(facts), next_(next), group_(group) {}
+  // `peer_reports` and `next` must outlive this object.
+  WitnessRoom(const PeerReportSet& peer_reports, const View& next, GroupId group)
+      : peer_reports_(peer_reports), next_(next), group_(group) {}
 
   [[nodiscard]] bool has_room(const std::vector<Member>& witnesses) const;
   // Returns true if the log may move there although its witnesses have room too.
@@ -24,7 +24,7 @@ class WitnessRoom {
   // that has room for all of them at their size limit.
   [[nodiscard]] double estimate_usage(const std::vector<Member>& witnesses) const;
 
-  const ClusterFacts& facts_;
+  const PeerReportSet& peer_reports_;
   const View& next_;
   GroupId group_;
 };

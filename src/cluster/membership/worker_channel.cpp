@@ -10,11 +10,11 @@ WorkerChannel::WorkerChannel(const ActorContext& context)
     : context_(context), workers_(context.get_worker_count()) {}
 
 void WorkerChannel::handle_message(const Message& message) {
-  if (message.sender == Endpoint{context_.self.node, kWitnessStoreLane}) {
+  if (message.sender == Endpoint{context_.self.node, kWitnessStoreActor}) {
     dispatch_message<WitnessSpace>(message,
                                    [&](WitnessSpace& space) { witness_space_ = std::move(space); });
   }
-  const std::uint32_t index = message.sender.lane - kFirstWorkerLane;
+  const std::uint32_t index = message.sender.actor_index - kFirstWorkerActor;
   if (message.sender.node != context_.self.node || index >= workers_.size()) {
     return;
   }

@@ -10,7 +10,7 @@ class WorkerChannel {
  public:
   explicit WorkerChannel(const ActorContext& context);
 
-  // Ignores messages that do not come from a worker or the witness lane of this process.
+  // Ignores messages that do not come from a worker or the witness actor of this process.
   void handle_message(const Message& message);
 
   void install_view(const View& view) { send_to_workers(InstallView{view}); }

@@ -72,12 +72,12 @@ void WorkerMonitor::record_ack_delay(NodeId node, Duration delay, TimePoint /*no
 void WorkerMonitor::handle_message(const Message& message, TimePoint now) {
   link_prober_.handle_message(message);
   dispatch_message<WorkerHeartbeat>(message, [&](const WorkerHeartbeat& heartbeat) {
-    handle_heartbeat({message.sender.node, message.incarnation}, message.sender.lane, heartbeat,
-                     now);
+    handle_heartbeat({message.sender.node, message.incarnation}, message.sender.actor_index,
+                     heartbeat, now);
   });
   dispatch_message<WorkerProgressReply>(message, [&](const WorkerProgressReply& reply) {
-    handle_progress_reply({message.sender.node, message.incarnation}, reply.lane, reply.progress,
-                          now);
+    handle_progress_reply({message.sender.node, message.incarnation}, reply.actor_index,
+                          reply.progress, now);
   });
   dispatch_message<InstallView>(
       message, [&](const InstallView& install) { install_view(install.view, now); });
@@ -92,8 +92,9 @@ void WorkerMonitor::handle_link_failure(Endpoint endpoint, LinkFailure failure,
   // A query goes to the control thread, and its refusal concerns all workers of that node.
   const auto peer_of_node =
       std::ranges::find(peers_, endpoint.node, [](const Peer& peer) { return peer.member.node; });
-  Peer* peer = endpoint.lane == kControlLane && peer_of_node != peers_.end() ? &*peer_of_node
-                                                                             : find_peer(endpoint);
+  Peer* peer = endpoint.actor_index == kControlActor && peer_of_node != peers_.end()
+                   ? &*peer_of_node
+                   : find_peer(endpoint);
   if (peer == nullptr) {
     return;
   }
@@ -133,7 +134,9 @@ WorkerMonitor::Peer* WorkerMonitor::find_peer(Endpoint worker) {
   return iterator == peers_.end() ? nullptr : &*iterator;
 }
 
-Endpoint WorkerMonitor::get_endpoint(const Peer& peer) { return {peer.member.node, peer.lane}; }
+Endpoint WorkerMonitor::get_endpoint(const Peer& peer) {
+  return {peer.member.node, peer.actor_index};
+}
 
 void WorkerMonitor::install_view(const View& view, TimePoint now) {
   if (fenced_view_ && view.number > *fenced_view_) {
@@ -149,7 +152,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
     peer.is_unconfirmed |= get_fault(peer, now) != Fault::kNone;
     if (peer.is_unconfirmed && peer.member.node.value < view.topology.nodes.size() &&
         view.topology.has_process(peer.member.node) &&
-        peer.lane < kFirstWorkerLane + view.topology.get_worker_count(peer.member.node)) {
+        peer.actor_index < kFirstWorkerActor + view.topology.get_worker_count(peer.member.node)) {
       workers.try_emplace(get_endpoint(peer), false);
     }
   }
@@ -170,7 +173,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
     if (known != nullptr && known->member == peer.member) {
       peer.slowness = known->slowness;
     }
-    peer.lane = worker.lane;
+    peer.actor_index = worker.actor_index;
     peer.is_listed = listed != nullptr;
     peer.shares_ack_set = shares_ack_set;
     peer.is_unconfirmed &= !shares_ack_set;
@@ -180,16 +183,16 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
   next_deadline_ = now;
 }
 
-void WorkerMonitor::handle_heartbeat(Member sender, Lane lane, const WorkerHeartbeat& heartbeat,
-                                     TimePoint now) {
-  Peer* peer = find_peer({sender.node, lane});
+void WorkerMonitor::handle_heartbeat(Member sender, ActorIndex actor_index,
+                                     const WorkerHeartbeat& heartbeat, TimePoint now) {
+  Peer* peer = find_peer({sender.node, actor_index});
   if (peer == nullptr && heartbeat.needs_reply) {
-    context_.transport.send({sender.node, lane}, WorkerHeartbeat{});
+    context_.transport.send({sender.node, actor_index}, WorkerHeartbeat{});
   }
   if (peer == nullptr || (peer->is_listed && sender != peer->member)) {
     return;
   }
-  record_contact({sender.node, lane}, now);
+  record_contact({sender.node, actor_index}, now);
   if (sender == peer->member) {
     peer->slowness.record_peer_scheduling_delay(
         std::clamp(heartbeat.scheduling_delay, Duration{}, settings_.slow_node_timeout));
@@ -198,9 +201,9 @@ void WorkerMonitor::handle_heartbeat(Member sender, Lane lane, const WorkerHeart
   }
 }
 
-void WorkerMonitor::handle_progress_reply(Member sender, Lane lane, const ThreadProgress& progress,
-                                          TimePoint now) {
-  Peer* peer = find_peer({sender.node, lane});
+void WorkerMonitor::handle_progress_reply(Member sender, ActorIndex actor_index,
+                                          const ThreadProgress& progress, TimePoint now) {
+  Peer* peer = find_peer({sender.node, actor_index});
   if (peer == nullptr || sender != peer->member) {
     return;
   }
@@ -259,7 +262,7 @@ void WorkerMonitor::query_silent_peers(TimePoint now) {
     if (now >= get_query_time(peer)) {
       peer.is_queried = true;
       context_.transport.send(get_control_endpoint(peer.member.node),
-                              WorkerProgressQuery{peer.lane});
+                              WorkerProgressQuery{peer.actor_index});
     }
   }
 }

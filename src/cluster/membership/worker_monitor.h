@@ -39,7 +39,7 @@ class WorkerMonitor final : public Actor {
  private:
   struct Peer {
     Member member;
-    Lane lane = 0;                // With the incarnation that a view last listed.
+    ActorIndex actor_index = 0;   // With the incarnation that a view last listed.
     bool is_listed = false;       // The view lists it as live or suspended.
     bool shares_ack_set = false;  // Only then does its silence delay this worker's commits.
     bool is_unconfirmed = false;  // It left the ack set under suspicion, and has been silent since.
@@ -61,8 +61,9 @@ class WorkerMonitor final : public Actor {
   [[nodiscard]] Peer* find_peer(Endpoint worker);
   static Endpoint get_endpoint(const Peer& peer);
   void install_view(const View& view, TimePoint now);
-  void handle_heartbeat(Member sender, Lane lane, const WorkerHeartbeat& heartbeat, TimePoint now);
-  void handle_progress_reply(Member sender, Lane lane, const ThreadProgress& progress,
+  void handle_heartbeat(Member sender, ActorIndex actor_index, const WorkerHeartbeat& heartbeat,
+                        TimePoint now);
+  void handle_progress_reply(Member sender, ActorIndex actor_index, const ThreadProgress& progress,
                              TimePoint now);
   void end_silence(Peer& peer, TimePoint now);
   void discount_own_pause(TimePoint now);

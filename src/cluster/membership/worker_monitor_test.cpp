@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "cluster/membership/test_facts.h"
+#include "cluster/membership/test_peer_reports.h"
 #include "testing/sim_kernel/log_capture.h"
 
 namespace tessdb {
@@ -16,7 +16,7 @@ class WorkerMonitorTest : public testing::Test {
   static constexpr Endpoint kEndpoint = get_worker_endpoint(NodeId{1}, 0);
 
   WorkerMonitorTest() {
-    simulation_.start_process(kEndpoint.node, {kControlLane, kEndpoint.lane},
+    simulation_.start_process(kEndpoint.node, {kControlActor, kEndpoint.actor_index},
                               [this](const ActorContext& context, FileSystem& /*files*/) {
                                 auto monitor = std::make_unique<WorkerMonitor>(context);
                                 if (context.self == kEndpoint) {
@@ -29,7 +29,7 @@ class WorkerMonitorTest : public testing::Test {
 
   // Returns the suspicion timeout after the worker's timers were late for a second.
   Duration get_timeout_after_delays(bool is_live) {
-    View view = TestFacts(1, 2).get_view();
+    View view = TestPeerReports(1, 2).get_view();
     if (is_live) {
       view.groups[0].live[0].incarnation = simulation_.get_incarnation(kEndpoint.node);
     }
@@ -73,7 +73,7 @@ class ControlStub final : public Actor {
     });
     dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {
       progress_.cpu_time += 1ms;
-      context_.transport.send(message.sender, WorkerProgressReply{query.lane, progress_});
+      context_.transport.send(message.sender, WorkerProgressReply{query.actor_index, progress_});
     });
   }
   TimePoint poll(TimePoint now) override {
@@ -97,7 +97,7 @@ class WorkerPauseTest : public testing::Test {
   WorkerPauseTest() {
     for (Member& member : view_.groups[0].live) {
       simulation_.start_process(
-          member.node, {kControlLane, kEndpoint.lane},
+          member.node, {kControlActor, kEndpoint.actor_index},
           [this](const ActorContext& context, FileSystem& /*files*/) -> std::unique_ptr<Actor> {
             if (context.self == kEndpoint) {
               return std::make_unique<WorkerMonitor>(context);
@@ -117,7 +117,7 @@ class WorkerPauseTest : public testing::Test {
   }
 
   std::set<NodeId> suspects_;
-  View view_ = TestFacts(1, 3).get_view();
+  View view_ = TestPeerReports(1, 3).get_view();
   sim::Simulation simulation_{{}, 1};
   sim::LogCapture log_capture_{simulation_, spdlog::level::off};
 };

@@ -11,7 +11,7 @@
 namespace tessdb {
 namespace {
 
-// Runs two actors on one disk lane.
+// Runs two actors on one disk thread.
 class ActorPair final : public Actor {
  public:
   ActorPair(std::unique_ptr<Actor> first, std::unique_ptr<Actor> second)
@@ -33,40 +33,40 @@ class ActorPair final : public Actor {
 
 }  // namespace
 
-std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node) {
-  std::vector<Lane> lanes = {kControlLane, kVoterStoreLane};
+std::vector<ActorIndex> list_actor_indexes(const ClusterConfig& config, NodeId node) {
+  std::vector<ActorIndex> actor_indexes = {kControlActor, kVoterStoreActor};
   for (std::uint32_t index = 0; index < config.topology.get_worker_count(node); ++index) {
-    lanes.push_back(kFirstWorkerLane + index);
+    actor_indexes.push_back(kFirstWorkerActor + index);
   }
-  lanes.push_back(kWitnessStoreLane);
+  actor_indexes.push_back(kWitnessStoreActor);
   if (node != kArbitratorId) {
-    const std::vector<Lane> durability_lanes =
-        list_durability_lanes(config.topology.get_worker_count(node));
-    lanes.insert(lanes.end(), durability_lanes.begin(), durability_lanes.end());
+    const std::vector<ActorIndex> durability_actors =
+        list_durability_actors(config.topology.get_worker_count(node));
+    actor_indexes.insert(actor_indexes.end(), durability_actors.begin(), durability_actors.end());
   }
-  return lanes;
+  return actor_indexes;
 }
 
 std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& file_system) {
-  if (context.self.lane == kControlLane) {
+  if (context.self.actor_index == kControlActor) {
     return std::make_unique<Controller>(context);
   }
-  if (context.self.lane < kFirstDiskLane && context.self.node == kArbitratorId) {
+  if (context.self.actor_index < kFirstDiskActor && context.self.node == kArbitratorId) {
     return std::make_unique<WitnessWorker>(context, file_system.get_shared_memory());
   }
-  if (context.self.lane < kFirstDiskLane) {
+  if (context.self.actor_index < kFirstDiskActor) {
     return std::make_unique<Worker>(context);
   }
-  if (context.self.lane == kVoterStoreLane) {
+  if (context.self.actor_index == kVoterStoreActor) {
     return std::make_unique<ActorPair>(
         std::make_unique<VoterStore>(context, file_system, upgrade_format),
         std::make_unique<StandbyFileStore>(context, file_system));
   }
-  if (context.self.lane == kWitnessStoreLane) {
+  if (context.self.actor_index == kWitnessStoreActor) {
     return std::make_unique<WitnessStore>(context, file_system);
   }
   std::unique_ptr<Actor> actor = create_durability_actor(context, file_system, upgrade_format);
-  if (context.self.lane == kLogLane) {
+  if (context.self.actor_index == kLogActor) {
     return actor;
   }
   return std::make_unique<ActorPair>(

@@ -8,10 +8,10 @@
 
 namespace tessdb {
 
-// Returns the lanes of the data node or arbitrator `node`. Each lane runs one actor.
-std::vector<Lane> list_lanes(const ClusterConfig& config, NodeId node);
+// Returns the indexes of the actors of the data node or arbitrator `node`.
+std::vector<ActorIndex> list_actor_indexes(const ClusterConfig& config, NodeId node);
 
-// Creates the actor of `context.self`. Only disk lanes use `file_system`.
+// Creates the actor of `context.self`. Only disk actors use `file_system`.
 std::unique_ptr<Actor> create_actor(const ActorContext& context, FileSystem& file_system);
 
 }  // namespace tessdb

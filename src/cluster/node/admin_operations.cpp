@@ -3,7 +3,7 @@
 #include "cluster/membership/diagnostics.h"
 #include "cluster/membership/readiness.h"
 #include "cluster/membership/recovery_planner.h"
-#include "cluster/node/recovery_forecast.h"
+#include "cluster/node/recovery_estimate.h"
 #include "cluster/placement/reconfiguration.h"
 
 namespace tessdb {
@@ -32,8 +32,8 @@ class OperationBase : public AdminOperation {
   }
 
   // Precondition: the process has a view.
-  [[nodiscard]] ClusterFacts collect_facts(TimePoint now) const {
-    return membership_.get_peers().collect_facts(now - settings_.control_timeout);
+  [[nodiscard]] PeerReportSet collect_peer_reports(TimePoint now) const {
+    return membership_.get_peers().collect_peer_reports(now - settings_.control_timeout);
   }
 
   void probe_periodically(TimePoint now) {
@@ -164,7 +164,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
       return std::nullopt;
     }
     if (refusal.is_ok()) {
-      membership_.get_intent().is_draining = true;
+      membership_.get_admin_requests().is_draining = true;
       last_live_epoch_ = get_last_possible_epoch();
       last_live_time_ = now;
       return std::nullopt;
@@ -175,7 +175,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     }
     last_epoch_ = get_last_possible_epoch();
     start_time_ = now;
-    membership_.get_intent().is_terminating = true;
+    membership_.get_admin_requests().is_terminating = true;
     return std::nullopt;
   }
 
@@ -213,7 +213,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     if (!command_.is_forced) {
       TESSDB_ASSIGN_OR_RETURN(is_replaced, confirm_complete_peer(now));
       if (!is_replaced) {
-        membership_.get_intent().is_draining |= last_live_epoch_.has_value();
+        membership_.get_admin_requests().is_draining |= last_live_epoch_.has_value();
         return std::nullopt;
       }
     }
@@ -229,7 +229,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
                         "the last commits of {} were not durable within {}", name,
                         describe_timeout());
     }
-    membership_.get_intent().is_draining = true;
+    membership_.get_admin_requests().is_draining = true;
     // The arbitrator's vote may be needed to replace it.
     const bool is_needed =
         !groups.empty() || holds_volatile_commits(now) ||
@@ -281,10 +281,10 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
       if (peers.empty()) {
         return make_last_replica_error();
       }
-      const ClusterFacts facts = membership_.get_peers().collect_facts(
+      const PeerReportSet peer_reports = membership_.get_peers().collect_peer_reports(
           std::max(start_time_, now - settings_.control_timeout));
       if (std::ranges::any_of(peers, [&](Member peer) {
-            const NodeReport* report = facts.find_report(peer);
+            const NodeReport* report = peer_reports.find_report(peer);
             return report != nullptr && check_replica(*view, peer, *report) == Readiness::kReady;
           })) {
         return true;
@@ -417,7 +417,7 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
       return make_error(ErrorCode::kUnavailable, "no view activated version {} within {}", version,
                         describe_timeout());
     }
-    membership_.get_intent().requested_version = version;
+    membership_.get_admin_requests().requested_version = version;
     return std::nullopt;
   }
 
@@ -459,7 +459,7 @@ class Operation<ReconfigureCommand> final : public OperationBase<ReconfigureComm
       return make_error(ErrorCode::kUnavailable, "no view changed the nodes within {}",
                         describe_timeout());
     }
-    membership_.get_intent().desired_nodes = command_.desired_nodes;
+    membership_.get_admin_requests().desired_nodes = command_.desired_nodes;
     return std::nullopt;
   }
 };
@@ -469,15 +469,15 @@ template <>
 class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStoppedCommand> {
  public:
   Operation(const AdminEnvironment& environment, const AdminRequest& request, TimePoint now)
-      : OperationBase(environment, request, now), forecast_(request.confirmed_forecast) {}
+      : OperationBase(environment, request, now), estimate_(request.confirmed_estimate) {}
 
   [[nodiscard]] std::string get_description() const override {
     return fmt::format("declare-stopped {}{}", fmt::join(command_.nodes, ","),
                        command_.is_dry_run ? " (dry run)" : "");
   }
 
-  [[nodiscard]] std::optional<DeclarationForecast> get_forecast() const override {
-    return forecast_;
+  [[nodiscard]] std::optional<DeclarationEstimate> get_estimate() const override {
+    return estimate_;
   }
 
   Progress poll(TimePoint now) override {
@@ -488,7 +488,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     }
     if (declared_.empty()) {
       TESSDB_RETURN_IF_ERROR(resolve_incarnations(now));
-      TESSDB_ASSIGN_OR_RETURN(text, forecast_declaration(now));
+      TESSDB_ASSIGN_OR_RETURN(text, estimate_declaration(now));
       if (command_.is_dry_run) {
         return text;
       }
@@ -496,9 +496,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     if (has_taken_effect(now)) {
       const View& view = *membership_.get_view();
       return view.get_generation() == generation_
-                 ? forecast_.value().consequences
+                 ? estimate_.value().consequences
                  : fmt::format("{}\nThe cluster has recovered epoch {}.",
-                               forecast_.value().consequences, get_last_restart_epoch(view));
+                               estimate_.value().consequences, get_last_restart_epoch(view));
     }
     if (has_timed_out(now)) {
       return make_no_effect_error(fmt::format("the declaration {} within {}",
@@ -513,21 +513,21 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   }
 
  private:
-  // Returns the text for the operator. A client that has confirmed no forecast accepts this one.
-  Result<std::string> forecast_declaration(TimePoint now) {
-    const ClusterFacts facts = collect_facts(now);
-    const RecoveryForecast recovery = forecast_recovery(facts, declared_);
-    DeclarationForecast current{declared_, describe_declaration(facts.get_view(), declared_),
-                                recovery.restart_epoch, facts.get_processes()};
+  // Returns the text for the operator. A client that has confirmed no estimate accepts this one.
+  Result<std::string> estimate_declaration(TimePoint now) {
+    const PeerReportSet peer_reports = collect_peer_reports(now);
+    const RecoveryEstimate recovery = estimate_recovery(peer_reports, declared_);
+    DeclarationEstimate current{declared_, describe_declaration(peer_reports.get_view(), declared_),
+                                recovery.restart_epoch, peer_reports.get_processes()};
     // Only a client without a dry run cannot be asked again once the epoch is known.
     if (!recovery.restart_epoch && !command_.is_dry_run &&
-        may_lose_durable_commits(facts.get_view(), declared_)) {
+        may_lose_durable_commits(peer_reports.get_view(), declared_)) {
       current.min_restart_epoch = Epoch{};
     }
-    if (!forecast_) {
-      forecast_ = current;
-    } else if (forecast_->declared != declared_ ||
-               forecast_->consequences != current.consequences) {
+    if (!estimate_) {
+      estimate_ = current;
+    } else if (estimate_->declared != declared_ ||
+               estimate_->consequences != current.consequences) {
       return Status(ErrorCode::kConflict, "the view has changed since the confirmation");
     }
     return current.consequences + describe_recovery(recovery);
@@ -542,8 +542,8 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
         member.incarnation = {};
       }
     }
-    const RecoveryForecast recovery = forecast_recovery(collect_facts(now), declared_);
-    const Epoch expected = forecast_.value().min_restart_epoch.value_or(recovery.durable_epoch);
+    const RecoveryEstimate recovery = estimate_recovery(collect_peer_reports(now), declared_);
+    const Epoch expected = estimate_.value().min_restart_epoch.value_or(recovery.durable_epoch);
     Epoch restart_epoch = recovery.restart_epoch.value_or(kNoRecovery);
     // The nodes report their disks anew in each view, and the planner waits for them as well.
     if (restart_epoch >= expected) {
@@ -558,10 +558,10 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
           "another confirmation",
           restart_epoch, expected);
     }
-    OperatorIntent& intent = membership_.get_intent();
-    intent.declared_stopped.insert(intent.declared_stopped.end(), declared_.begin(),
-                                   declared_.end());
-    intent.min_restart_epoch = std::max(intent.min_restart_epoch, restart_epoch);
+    PendingAdminRequests& admin_requests = membership_.get_admin_requests();
+    admin_requests.declared_stopped.insert(admin_requests.declared_stopped.end(), declared_.begin(),
+                                           declared_.end());
+    admin_requests.min_restart_epoch = std::max(admin_requests.min_restart_epoch, restart_epoch);
     return {};
   }
 
@@ -586,7 +586,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
                           node, view->topology.get_node_count());
       }
       const Member* listed = find_member(*view, node);
-      if (listed != nullptr && collect_facts(now).find_report(*listed) != nullptr) {
+      if (listed != nullptr && collect_peer_reports(now).find_report(*listed) != nullptr) {
         return make_error(ErrorCode::kFailedPrecondition, "{} still answers; stop it first",
                           describe_processes({node}));
       }
@@ -632,19 +632,19 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
   // At the start of the command.
   ViewNumber first_view_;
   std::uint32_t generation_ = 0;
-  std::optional<DeclarationForecast> forecast_;
-  // Until then, a forecast below the confirmed epoch waits for the missing disk reports.
+  std::optional<DeclarationEstimate> estimate_;
+  // Until then, an estimate below the confirmed epoch waits for the missing disk reports.
   TimePoint disk_report_deadline_ = kNever;
 };
 
 }  // namespace
 
-void clear_command_intent(OperatorIntent& intent) {
-  intent.is_draining = false;
-  intent.declared_stopped.clear();
-  intent.min_restart_epoch = {};
-  intent.requested_version = {};
-  intent.desired_nodes.clear();
+void clear_command_requests(PendingAdminRequests& admin_requests) {
+  admin_requests.is_draining = false;
+  admin_requests.declared_stopped.clear();
+  admin_requests.min_restart_epoch = {};
+  admin_requests.requested_version = {};
+  admin_requests.desired_nodes.clear();
 }
 
 std::unique_ptr<AdminOperation> create_admin_operation(const AdminEnvironment& environment,

@@ -10,9 +10,9 @@ namespace {
 
 constexpr std::size_t kMaxRunningCommandCount = 64;
 
-void answer_progress_query(const ActorContext& context, Endpoint worker, Lane lane) {
-  if (const auto progress = context.process.get_thread_progress(lane)) {
-    context.transport.send(worker, WorkerProgressReply{lane, *progress});
+void answer_progress_query(const ActorContext& context, Endpoint worker, ActorIndex actor_index) {
+  if (const auto progress = context.process.get_thread_progress(actor_index)) {
+    context.transport.send(worker, WorkerProgressReply{actor_index, *progress});
   }
 }
 
@@ -71,7 +71,7 @@ void Controller::handle_message(const Message& message, TimePoint now) {
     });
   } else if (message.type == WorkerProgressQuery::kType) {
     dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {
-      answer_progress_query(context_, message.sender, query.lane);
+      answer_progress_query(context_, message.sender, query.actor_index);
     });
   } else if (!dispatch_message<ClusterStopped>(message, [&](const ClusterStopped& stopped) {
                handle_cluster_stopped({message.sender.node, message.incarnation}, stopped, now);
@@ -98,7 +98,7 @@ void Controller::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
 TimePoint Controller::poll(TimePoint now) {
   last_poll_time_ = now;
   if (!is_intent_final_) {
-    clear_command_intent(membership_.get_intent());
+    clear_command_requests(membership_.get_admin_requests());
   }
   for (auto command = commands_.begin(); command != commands_.end();) {
     command = poll_command(*command, now) ? commands_.erase(command) : std::next(command);
@@ -107,11 +107,11 @@ TimePoint Controller::poll(TimePoint now) {
   clock_.poll(now);
   TimePoint deadline = membership_.poll(now);
   if (const std::optional<View>& view = membership_.get_view()) {
-    OperatorIntent& intent = membership_.get_intent();
+    PendingAdminRequests& admin_requests = membership_.get_admin_requests();
     std::vector<PlacementChange> changes = load_monitor_.plan_changes(*view, now);
-    deadline = changes != intent.placement_changes ? now : deadline;
-    intent.placement_changes = std::move(changes);
-    intent.placement_view = view->number;
+    deadline = changes != admin_requests.placement_changes ? now : deadline;
+    admin_requests.placement_changes = std::move(changes);
+    admin_requests.placement_view = view->number;
   }
   deadline = std::min(deadline, site_.poll(now));
   EpochNotification epochs;
@@ -221,7 +221,7 @@ bool Controller::poll_command(RunningCommand& command, TimePoint now) {
     return false;
   }
   const AdminReply reply{command.request_id, result->get_status(), result->is_ok() ? **result : "",
-                         command.operation->get_forecast()};
+                         command.operation->get_estimate()};
   if (result->is_ok()) {
     spdlog::info("{} completed: {}", command.operation->get_description(), reply.text);
   } else {

@@ -91,7 +91,7 @@ TEST_P(DeclarationTest, PowerLossDuringADeclarationRecoversOnlyTheRemainingHisto
   cluster.run_for(3s);
   // The nodes cannot sync the kept epoch, so the declaration stays incomplete.
   for (const std::uint16_t node : {2, 4}) {
-    cluster.get_simulation().pause_thread({{node}, kLogLane}, 1h);
+    cluster.get_simulation().pause_thread({{node}, kLogActor}, 1h);
   }
   EXPECT_FALSE(
       cluster.run_command(2, DeclareStoppedCommand{get_advice(cluster, 2)}).status.is_ok());
@@ -189,7 +189,7 @@ TEST_P(DeclarationTest, DeclarationOfTheArbitratorHoldsUntilItIsNoWitness) {
   cluster.form_cluster();
   // The control threads of these nodes still vote, so the data nodes have a quorum.
   for (const std::uint16_t node : {2, 4, 6}) {
-    cluster.get_simulation().pause_thread({{node}, kFirstWorkerLane}, 60s);
+    cluster.get_simulation().pause_thread({{node}, kFirstWorkerActor}, 60s);
   }
   cluster.run_for(2s);
   cluster.cut_power({0});

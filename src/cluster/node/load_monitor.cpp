@@ -14,13 +14,13 @@ LoadMonitor::LoadMonitor(const ActorContext& context)
 
 void LoadMonitor::handle_report(const std::optional<View>& view, Endpoint sender, LoadReport report,
                                 TimePoint now) {
-  if (sender.lane == kControlLane) {
+  if (sender.actor_index == kControlActor) {
     if (view && leader_) {
       leader_->record_report(*view, sender.node, report);
     }
     return;
   }
-  const std::size_t worker = sender.lane - kFirstWorkerLane;
+  const std::size_t worker = sender.actor_index - kFirstWorkerActor;
   if (sender.node != context_.self.node || worker >= worker_reports_.size()) {
     return;
   }
@@ -47,7 +47,7 @@ CpuUsage LoadMonitor::measure_cpu_usage(TimePoint now) {
                                       context_.config.placement.load_interval);
   CpuUsage usage;
   for (std::uint32_t index = 0; index < worker_progress_.size(); ++index) {
-    const ThreadProgress current = context_.process.get_thread_progress(kFirstWorkerLane + index)
+    const ThreadProgress current = context_.process.get_thread_progress(kFirstWorkerActor + index)
                                        .value_or(worker_progress_[index]);
     const ThreadProgress previous = std::exchange(worker_progress_[index], current);
     if (const double share = (current.descheduled_time - previous.descheduled_time) / elapsed;

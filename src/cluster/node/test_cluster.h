@@ -64,7 +64,8 @@ class TestCluster {
   void start_nodes(const Nodes& nodes) {
     for (const NodeId node : to_node_ids(nodes)) {
       exit_statuses_.erase(node.value);
-      simulation_.start_process(node, list_lanes(simulation_.get_config(), node), create_actor);
+      simulation_.start_process(node, list_actor_indexes(simulation_.get_config(), node),
+                                create_actor);
     }
   }
 

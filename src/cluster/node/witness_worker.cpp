@@ -9,7 +9,7 @@ WitnessWorker::WitnessWorker(const ActorContext& context, FileSystem* shared_mem
       replication_(context, shared_memory) {}
 
 void WitnessWorker::handle_message(const Message& message, TimePoint now) {
-  if (message.sender.is_client() || (replication_.is_closed() && !is_from_disk_lane(message)) ||
+  if (message.sender.is_client() || (replication_.is_closed() && !is_from_disk_actor(message)) ||
       replication_.handle_guard_message(message, now)) {
     return;
   }

@@ -21,7 +21,7 @@ Worker::Worker(const ActorContext& context)
 
 void Worker::handle_message(const Message& message, TimePoint now) {
   // A closed worker is silent to its peers, and only redirects clients.
-  if (replication_.is_closed() && !is_from_disk_lane(message) &&
+  if (replication_.is_closed() && !is_from_disk_actor(message) &&
       (get_family(message.type) != MessageFamily::kClient ||
        message.type == TermConfirmationRequest::kType)) [[unlikely]] {
     return;

@@ -72,8 +72,8 @@ struct LogsSaved {
   bool is_ok = false;
 };
 
-inline bool is_from_disk_lane(const Message& message) {
-  return !message.sender.is_client() && message.sender.lane >= kFirstDiskLane;
+inline bool is_from_disk_actor(const Message& message) {
+  return !message.sender.is_client() && message.sender.actor_index >= kFirstDiskActor;
 }
 
 }  // namespace tessdb

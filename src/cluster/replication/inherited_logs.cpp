@@ -17,7 +17,7 @@ void InheritedLogs::discard_obsolete_tails() {
   if (record_.incarnations.empty() ||
       (listed != nullptr && listed->incarnation == actor_.incarnation)) {
     for (const auto& [partition, tail] : std::exchange(tails_, {})) {
-      actor_.transport.send({actor_.self.node, kWitnessStoreLane},
+      actor_.transport.send({actor_.self.node, kWitnessStoreActor},
                             DiscardWitnessPieces{partition, {tail.id}});
     }
   }

@@ -8,8 +8,8 @@
 namespace tessdb {
 
 // A worker's side of the ExitRecord of its predecessors: where each log must end for this process
-// to replace them, and the records of their replicas that were not durable. The witness lane stores
-// those as one tail for each partition.
+// to replace them, and the records of their replicas that were not durable. The witness actor
+// stores those as one tail for each partition.
 class InheritedLogs {
  public:
   // Both arguments outlive this object. `view` is the worker's current one.

@@ -22,7 +22,7 @@ WriteWitnessPiece make_write_request(const ReplicationContext& context, Partitio
                                      LogPosition base, LogPosition last, ByteView records);
 
 // The older part of a witness log: consecutive pieces of records that were committed in one
-// generation. A piece is in memory until the witness lane has synced it, however long that takes.
+// generation. A piece is in memory until the witness actor has synced it, however long that takes.
 // Only the size limit of the group's log drops pieces.
 //
 // The records of one epoch are often too few for a piece, whose size sets the memory and the speed
@@ -64,7 +64,7 @@ class LogArchive {
     return pending_reads_.contains(reader);
   }
 
-  // Handles the replies of the witness lane.
+  // Handles the replies of the witness actor.
   void handle_message(const Message& message, TimePoint now);
   TimePoint poll(TimePoint now);
 

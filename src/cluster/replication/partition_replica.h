@@ -39,7 +39,7 @@ class PartitionReplica {
   // Stops being a primary, follower or fetcher.
   void clear_role(TimePoint now);
   // Ends its role for good, and starts to write the whole log. Returns where that ends, unless the
-  // replica has no rows. Afterwards it must get only messages of the witness lane, and no poll.
+  // replica has no rows. Afterwards it must get only messages of the witness actor, and no poll.
   std::optional<ReplicaLogEnd> close_log(TimePoint now);
   // Gives `mirror` what close_log would write.
   void update_mirror(ReplicaMirror& mirror) const;

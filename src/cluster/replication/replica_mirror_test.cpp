@@ -26,7 +26,7 @@ class ReplicaMirrorTest : public testing::Test {
 
   ReplicaMirrorTest() {
     spdlog::set_level(spdlog::level::off);
-    simulation_.start_process(kWriter, {kFirstWorkerLane},
+    simulation_.start_process(kWriter, {kFirstWorkerActor},
                               [this](const auto& context, FileSystem&) {
                                 auto actor = std::make_unique<MirrorActor>(context);
                                 actor_ = actor.get();

@@ -37,7 +37,7 @@ struct ReplicationContext {
   bool is_admissible = false;  // See StreamAck.
   StreamId last_stream = 0;
   std::uint64_t last_fetch_request = 0;
-  std::uint64_t last_witness_piece = std::uint64_t{actor.self.lane} << 48;
+  std::uint64_t last_witness_piece = std::uint64_t{actor.self.actor_index} << 48;
   bool is_log_memory_full = false;  // The logs of all replicas exceed catch_up_log_bytes.
   bool is_reading_witness_files = true;
   bool is_fenced = false;  // The node has stopped serving for a cluster recovery.
@@ -145,7 +145,7 @@ struct ReplicationContext {
   }
   template <typename M>
   void send_to_witness_store(const M& message) const {
-    actor.transport.send({actor.self.node, kWitnessStoreLane}, message);
+    actor.transport.send({actor.self.node, kWitnessStoreActor}, message);
   }
   void count_event(std::string_view name, std::string_view help) const {
     actor.metrics.get_counter(name, help).add();

@@ -59,7 +59,7 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
     route_message(message, now);
     return;
   }
-  if (message.sender == Endpoint{context_.actor.self.node, kWitnessStoreLane}) {
+  if (message.sender == Endpoint{context_.actor.self.node, kWitnessStoreActor}) {
     handle_store_message(message, now);
     return;
   }

@@ -152,9 +152,9 @@ class ReplicationServiceTest : public testing::Test {
 
   void start_node(NodeId node) {
     simulation_.start_process(
-        node, {kControlLane, kFirstWorkerLane},
+        node, {kControlActor, kFirstWorkerActor},
         [](const ActorContext& context, FileSystem&) -> std::unique_ptr<Actor> {
-          if (context.self.lane == kControlLane) {
+          if (context.self.actor_index == kControlActor) {
             return std::make_unique<FakeController>();
           }
           return std::make_unique<FakeWorker>(context);

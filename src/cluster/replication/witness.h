@@ -33,7 +33,7 @@ class Witness {
   void close_log(bool ends_generation);
   // Acts on the context's view, which has just changed. Returns false if it releases this log.
   [[nodiscard]] bool install_view();
-  // Handles replication messages and the replies of the witness lane.
+  // Handles replication messages and the replies of the witness actor.
   void handle_message(Member sender, const Message& message, TimePoint now);
   void update_mirror(TimePoint now);
   // While `is_memory_full`, it acknowledges nothing, so the group's commits wait for this disk.

@@ -1,6 +1,6 @@
 #pragma once
 
-// Messages between a worker and the disk lane that stores the older pieces of its witness logs.
+// Messages between a worker and the disk actor that stores the older pieces of its witness logs.
 
 #include "protocol/frame.h"
 #include "protocol/log_record.h"
@@ -40,7 +40,7 @@ struct WitnessPieceHeader {
   // The highest value so far applies, because a node that restores its data underestimates it.
   std::uint64_t max_group_bytes = 0;
   Lsn common_durable_lsn = 0;  // See ReplicaProgress.
-  // The witness lane sets the next three fields.
+  // The witness actor sets the next three fields.
   std::int64_t sequence = 0;  // Orders the pieces of one term by age.
   std::uint64_t record_bytes = 0;
   std::uint64_t synced_offset = 0;  // The file was synced up to here.
@@ -89,7 +89,7 @@ struct DiscardWitnessPieces {
   std::vector<WitnessPieceId> ids;
 };
 
-// To all workers: the lane has discarded the oldest piece of a group, because of a size limit.
+// To all workers: the actor has discarded the oldest piece of a group, because of a size limit.
 struct WitnessPieceEvicted {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 37);
   PartitionId partition;

@@ -183,7 +183,7 @@ TimePoint PrimarySite::poll(Epoch announced_epoch, TimePoint now) {
                             requested_change_->next == site)) {
     requested_change_.reset();
   }
-  std::optional<SiteChange>& intent = membership_.get_intent().site_change;
+  std::optional<SiteChange>& intent = membership_.get_admin_requests().site_change;
   const bool has_new_intent = std::exchange(intent, requested_change_) != requested_change_;
   if (const std::string_view refusal = find_refusal(now);
       refusal != refusal_ || now >= next_heartbeat_time_) {

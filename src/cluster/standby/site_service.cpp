@@ -224,7 +224,7 @@ void SiteService::retain_log() {
   const Epoch announced = durability_->get_epochs().announced;
   subscriptions_.merge_summary(durability_->merge_subscriptions({}));
   subscriptions_.poll(view, announced, get_stable_epoch());
-  membership_.get_intent().subscription_term = subscriptions_.get_released_term();
+  membership_.get_admin_requests().subscription_term = subscriptions_.get_released_term();
   RetainLog retention;
   if (view != nullptr) {
     durability_->merge_subscriptions(subscriptions_.get_summary());

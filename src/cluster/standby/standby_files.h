@@ -20,7 +20,7 @@ struct StandbyFiles {
 // any actor of the process uses the directory.
 Result<StandbyFiles> prepare_standby_files(FileSystem& files);
 
-// Control to kVoterStoreLane. The description is synced before the vote.
+// Control to kVoterStoreActor. The description is synced before the vote.
 struct SaveStandbyFiles {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 204);
   StandbyFiles contents;  // An absent part stays as it is.

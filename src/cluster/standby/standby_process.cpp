@@ -7,7 +7,7 @@ namespace {
 
 // Following continues for this long after the standby has lost its majority or a whole group.
 constexpr Duration kFollowerPauseDelay = 10s;
-// The log lane removes obsolete files and probes its disk when it writes a watermark.
+// The log actor removes obsolete files and probes its disk when it writes a watermark.
 constexpr Duration kStandbyWatermarkInterval = 500ms;
 
 }  // namespace
@@ -44,7 +44,7 @@ bool StandbyProcess::handle_message(const Message& message, TimePoint now) {
     }
   };
   const auto handle_follower_report = [&](FollowerReport& report) {
-    follower_reports_.at(message.sender.lane - kFirstWorkerLane) = std::move(report);
+    follower_reports_.at(message.sender.actor_index - kFirstWorkerActor) = std::move(report);
   };
   return dispatch_message<StandbyAnnouncement>(message,
                                                [&](StandbyAnnouncement& announcement) {
@@ -164,7 +164,7 @@ void StandbyProcess::save_changes(TimePoint now) {
              std::exchange(is_vote_changed_, false) ? state_.vote : std::nullopt};
   is_saving_ = true;
   const bool is_reset = !saving_.description && !saving_.vote;
-  context_.transport.send({context_.self.node, kVoterStoreLane},
+  context_.transport.send({context_.self.node, kVoterStoreActor},
                           is_reset ? reset_.value() : SaveStandbyFiles{saving_});
 }
 
@@ -227,7 +227,7 @@ void StandbyProcess::update_replica(TimePoint now) {
     next_watermark_time_ = now + kStandbyWatermarkInterval;
     const Epoch epoch = state_.vote && state_.vote->is_frozen() ? Epoch{} : protected_epoch_;
     context_.transport.send(
-        {context_.self.node, kLogLane},
+        {context_.self.node, kLogActor},
         SyncWatermark{0, description.primary_view.cluster_id, epoch,
                       epoch.generation <= applied_restart_epochs_.size() + 1 ? epoch : Epoch{},
                       applied_restart_epochs_});

@@ -58,7 +58,7 @@ class StandbyProcess {
   ActorContext context_;
   ControlDurability* durability_;
   StandbyFiles state_;
-  StandbyFiles saving_;  // The parts of `state_` that the disk lane is writing.
+  StandbyFiles saving_;  // The parts of `state_` that the disk actor is writing.
   StandbyVote saved_vote_;
   bool is_description_changed_ = false;
   bool is_vote_changed_ = false;

@@ -163,8 +163,8 @@ View make_promoted_view(const StandbyDescription& description, Epoch epoch,
                .is_after_switchover = is_switchover,
                .has_automatic_failover = primary.site.has_automatic_failover};
   const View without_witnesses = view;
-  plan_recovery_witnesses(ClusterFacts(without_witnesses, view.leader,
-                                       std::vector<NodeFacts>(view.topology.nodes.size())),
+  plan_recovery_witnesses(PeerReportSet(without_witnesses, view.leader,
+                                        std::vector<PeerState>(view.topology.nodes.size())),
                           view);
   return view;
 }

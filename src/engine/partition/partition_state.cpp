@@ -195,7 +195,7 @@ void PartitionState::clear() {
   epoch_ = closed_epoch_ = Epoch();
 }
 
-bool PartitionState::run_background_step(std::size_t digest_bytes) {
+bool PartitionState::run_background_task(std::size_t digest_bytes) {
   bool has_work = store_.free_garbage();
   if (unconfirmed_removal_lsn_ == 0) {
     has_work |= outcomes_.free_expired_sessions();

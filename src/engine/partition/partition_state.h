@@ -116,7 +116,7 @@ class PartitionState final : public ReplicatedState {
 
   // Frees a bounded amount of discarded data and digests about `digest_bytes` of rows. Returns true
   // if work remains.
-  bool run_background_step(std::size_t digest_bytes);
+  bool run_background_task(std::size_t digest_bytes);
   // Returns what counts toward the memory limit beside the rows.
   [[nodiscard]] std::uint64_t get_metadata_bytes() const {
     return prepares_.get_reserved_bytes() + slices_.get_reserved_bytes() +

@@ -16,7 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (!status.is_ok()) {
       return 0;
     }
-    state.run_background_step(kKiB);
+    state.run_background_task(kKiB);
   }
   const auto cursor = state.start_snapshot();
   for (Buffer piece; cursor->read_piece(piece, kKiB);) {

@@ -23,7 +23,7 @@ struct OwnedRecord {
 
 StateDigest compute_digest(PartitionState& state) {
   state.apply_record({DigestRecord::kType, {}, {}}, false);
-  while (state.run_background_step(kKiB)) {
+  while (state.run_background_task(kKiB)) {
   }
   return state.get_digest(0).value();
 }
@@ -183,7 +183,7 @@ struct RandomLogTest : ::testing::TestWithParam<int>, LogBuilder {
       ASSERT_TRUE(replica.install_piece(piece.get_view()).is_ok());
       append_random_records(15);
       state.confirm_records(records.size());
-      state.run_background_step(kKiB);
+      state.run_background_task(kKiB);
       if (interleaves_records) {
         replay_new_records();
       }
@@ -333,7 +333,7 @@ TEST(PartitionStateTest, DigestIgnoresWritesAfterItsRecord) {
   const StateDigest expected = compute_digest(log.state);
   log.append_payload(DigestRecord::kType, {});
   const Lsn digest_lsn = log.records.size();
-  while (log.state.run_background_step(100)) {
+  while (log.state.run_background_task(100)) {
     log.commit_write(static_cast<std::int64_t>(log.random() % 600));
   }
   EXPECT_GT(log.records.size(), digest_lsn);

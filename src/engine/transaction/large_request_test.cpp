@@ -129,8 +129,8 @@ TEST_F(LargeRequestTest, DependentWritesOfLargeRequestsRunOneAtATime) {
 TEST_F(LargeRequestTest, ParticipantReservesTheWritesOfADecision) {
   std::size_t reserved_bytes = 0;
   should_hold = [&](const SentFrame& frame) {
-    if (frame.type == StepRequest::kType) {
-      reserved_bytes += decode<StepRequest>(frame.payload)->reserved_log_bytes.value_or(0);
+    if (frame.type == ParticipantRequest::kType) {
+      reserved_bytes += decode<ParticipantRequest>(frame.payload)->reserved_log_bytes.value_or(0);
     }
     return false;
   };
@@ -182,8 +182,8 @@ TEST_F(LargeRequestTest, WriteThatExceedsALimitTakesNoLock) {
   program.update("file", by_index("by_number")).set("data", column("data")).limit_rows(100);
   std::size_t prepare_count = 0;
   should_hold = [&](const SentFrame& frame) {
-    prepare_count += frame.type == StepRequest::kType &&
-                     decode<StepRequest>(frame.payload)->kind == StepKind::kPrepare;
+    prepare_count += frame.type == ParticipantRequest::kType &&
+                     decode<ParticipantRequest>(frame.payload)->kind == StepKind::kPrepare;
     return false;
   };
   const RequestId request = send_program(program);
@@ -195,7 +195,7 @@ TEST_F(LargeRequestTest, WriteThatExceedsALimitTakesNoLock) {
 
 TEST_F(LargeRequestTest, ReadTakesLocksAfterOneFailedValidation) {
   insert_files(ids[1], 20);
-  hold_messages<StepRequest>();
+  hold_messages<ParticipantRequest>();
   Program program;
   program.read("account", {ids[0]}).set_as_home();
   const RequestId request = send_program(add_file_read(program, by_index("by_number")));
@@ -250,7 +250,7 @@ TEST_F(LargeRequestTest, EachParticipantReceivesOnlyItsPartAndReportsTheIndexesO
   }
   std::size_t step_bytes = 0;
   should_hold = [&](const SentFrame& frame) {
-    step_bytes += frame.type == StepRequest::kType ? frame.payload.size() : 0;
+    step_bytes += frame.type == ParticipantRequest::kType ? frame.payload.size() : 0;
     return false;
   };
   const RequestId insertion = send_request(build_request(program, {0, 1000, 2000}));
@@ -314,7 +314,7 @@ TEST_F(LargeRequestTest, ClientsTakeTurnsAndAttemptsPauseForOtherTraffic) {
   const ActorContext context{config, node.endpoint, {}, 0, node, node.metrics, node};
   LargeRequestQueue queue(context, 1);
   std::vector<std::unique_ptr<LargeRequestQueue::Ticket>> tickets;
-  for (const Lane connection : {1, 1, 1, 2}) {
+  for (const ActorIndex connection : {1, 1, 1, 2}) {
     tickets.push_back(queue.add_request({{0}, tickets.size(), {kClientNodeId, connection}}, false));
   }
   std::vector<std::uint64_t> numbers;

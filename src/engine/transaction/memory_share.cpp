@@ -37,7 +37,7 @@ void MemoryShare::set_used_bytes(std::uint64_t used_bytes) {
 
 void MemoryShare::handle_message(const Message& message) {
   dispatch_message<WorkerMemoryUse>(message, [&](const WorkerMemoryUse& use) {
-    if (const std::size_t index = message.sender.lane - kFirstWorkerLane;
+    if (const std::size_t index = message.sender.actor_index - kFirstWorkerActor;
         message.sender.node == context_.self.node && index < reported_bytes_.size()) {
       reported_bytes_[index] = use.used_bytes;
       update_limit();

@@ -25,8 +25,8 @@ void decline_handoff(WorkerEnvironment& environment, const Handoff& handoff) {
 
 void decline_message(WorkerEnvironment& environment, const Message& message) {
   Transport& transport = environment.context.transport;
-  dispatch_message<StepRequest>(message,
-                                [&](const StepRequest& step) { decline_step(environment, step); });
+  dispatch_message<ParticipantRequest>(
+      message, [&](const ParticipantRequest& step) { decline_step(environment, step); });
   dispatch_message<Handoff>(message,
                             [&](const Handoff& handoff) { decline_handoff(environment, handoff); });
   dispatch_message<CommitStatusRequest>(message, [&](const CommitStatusRequest& request) {
@@ -40,7 +40,8 @@ PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId par
   resolve_from_seals();
 }
 
-void PartitionServer::prefetch_for(const StepRequest& step, RowPrefetcher& prefetcher) const {
+void PartitionServer::prefetch_for(const ParticipantRequest& step,
+                                   RowPrefetcher& prefetcher) const {
   prefetcher.add_accesses(primary_.state.get_store(),
                           step.accesses.substr(0, kMaxPrefetchedMessageSize));
   prefetcher.add_index_changes(primary_.state.get_store(),
@@ -70,7 +71,7 @@ void PartitionServer::prefetch_for(const Resolution& resolution, RowPrefetcher& 
   }
 }
 
-void PartitionServer::handle_message(const StepRequest& step) {
+void PartitionServer::handle_message(const ParticipantRequest& step) {
   is_backlogged() ? decline_step(primary_.environment, step) : participant_.handle_step(step);
 }
 
@@ -309,7 +310,7 @@ void PartitionServer::resume_woken_waiters() {
     return;
   }
   while (const std::optional<LockWaiter> waiter = primary_.waiters.pop_woken_waiter()) {
-    if (const std::optional<StepRequest> step = decode<StepRequest>(waiter->step)) {
+    if (const std::optional<ParticipantRequest> step = decode<ParticipantRequest>(waiter->step)) {
       participant_.handle_step(*step);
     } else {
       coordinator_.handle_lock_release(waiter->attempt);

@@ -13,8 +13,8 @@
 
 namespace tessdb {
 
-// Tells the sender of a StepRequest, Handoff or CommitStatusRequest that this worker does not
-// handle it.
+// Tells the sender of a ParticipantRequest, Handoff or CommitStatusRequest that this worker does
+// not handle it.
 void decline_message(WorkerEnvironment& environment, const Message& message);
 void decline_handoff(WorkerEnvironment& environment, const Handoff& handoff);
 
@@ -30,15 +30,15 @@ class PartitionServer {
   RequestBatch& get_batch() { return batch_; }
   // Handles a client request other than ExecuteRequest. Returns false if it is malformed.
   bool handle_request(const Requester& requester, const Message& message);
-  // Handles a message that has no reply to a client, except for those of a StepWindow.
+  // Handles a message that has no reply to a client, except for those of a MessagePrefetchBatch.
   void handle_notification(const Message& message);
 
-  // For StepWindow, which calls resume_woken_waiters after each handle_message.
-  void prefetch_for(const StepRequest& step, RowPrefetcher& prefetcher) const;
+  // For MessagePrefetchBatch, which calls resume_woken_waiters after each handle_message.
+  void prefetch_for(const ParticipantRequest& step, RowPrefetcher& prefetcher) const;
   void prefetch_for(const Vote& vote, RowPrefetcher& prefetcher) const;
   void prefetch_for(const Handoff& handoff, RowPrefetcher& prefetcher) const;
   void prefetch_for(const Resolution& resolution, RowPrefetcher& prefetcher) const;
-  void handle_message(const StepRequest& step);
+  void handle_message(const ParticipantRequest& step);
   void handle_message(const Vote& vote) {
     if (primary_.environment.admit_message(vote)) {
       coordinator_.handle_vote(vote);

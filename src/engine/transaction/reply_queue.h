@@ -64,7 +64,7 @@ class ReplyQueue {
   template <typename M>
   void queue_message(Endpoint receiver, const M& message, Urgency urgency = Urgency::kPaced) {
     add_entry({log_.request_barrier(), receiver, environment_.now, urgency}, message,
-              urgency != Urgency::kDeferred && receiver.lane != kControlLane);
+              urgency != Urgency::kDeferred && receiver.actor_index != kControlActor);
   }
 
   // Like queue_message, but the primary sends it itself, behind its earlier frames to `receiver`.

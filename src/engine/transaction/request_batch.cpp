@@ -167,7 +167,7 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
   return true;
 }
 
-void RequestWindow::execute_batches(std::span<RequestBatch* const> batches) {
+void RequestPrefetchBatch::execute_batches(std::span<RequestBatch* const> batches) {
   for (const std::size_t priority : {0, 1}) {
     for (RequestBatch* batch : batches) {
       for (const QueuedRequest& queued : batch->queues_[priority]) {
@@ -195,7 +195,7 @@ void RequestWindow::execute_batches(std::span<RequestBatch* const> batches) {
   }
 }
 
-void RequestWindow::execute_requests() {
+void RequestPrefetchBatch::execute_requests() {
   prefetcher_.prefetch_all();
   for (const auto& bound : std::span(requests_).first(std::exchange(request_count_, 0))) {
     bound.batch->execute_request(bound);

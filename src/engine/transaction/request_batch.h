@@ -30,9 +30,9 @@ class RequestBatch {
   void refuse_all(RefusalReason reason, const Status& status);
 
  private:
-  friend class RequestWindow;
+  friend class RequestPrefetchBatch;
 
-  // What a RequestWindow knows about a request before it executes.
+  // What a RequestPrefetchBatch knows about a request before it executes.
   struct BoundRequest {
     RequestBatch* batch = nullptr;
     const QueuedRequest* queued = nullptr;
@@ -60,7 +60,7 @@ class RequestBatch {
 
 // Executes the batches of all primaries of a worker, a few requests at a time, so that their cache
 // misses overlap even if each batch is short.
-class RequestWindow {
+class RequestPrefetchBatch {
  public:
   // Leaves `batches` empty. Low-priority requests execute last.
   void execute_batches(std::span<RequestBatch* const> batches);

@@ -46,7 +46,7 @@ constexpr bool takes_locks(StepKind kind) { return kind >= StepKind::kLockForRea
 
 // Coordinator to participant. It has a catalog change, or index changes, or accesses, or any of a
 // program and a read set, of which the participant evaluates its own part.
-struct StepRequest {
+struct ParticipantRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kTransaction, 0);
   PartitionId partition;
   PrepareId id;

@@ -2,8 +2,8 @@
 
 #include "common/errors.h"
 #include "engine/transaction/index_build_scheduler.h"
+#include "engine/transaction/message_prefetch_batch.h"
 #include "engine/transaction/request_router.h"
-#include "engine/transaction/step_window.h"
 #include "engine/transaction/worker_reporter.h"
 #include "protocol/clock_messages.h"
 
@@ -30,8 +30,9 @@ struct TransactionService::Components {
 
   WorkerEnvironment environment;
   RequestForwarder forwarder{environment};
-  RequestWindow request_window;
-  StepWindow step_window;  // It is emptied before any other event that its messages must precede.
+  RequestPrefetchBatch request_prefetch_batch;
+  MessagePrefetchBatch message_prefetch_batch;  // It is emptied before any other event that its
+                                                // messages must precede.
   ReplicaRegistry registry{environment};
   RequestRouter router{environment, registry, forwarder};
   WorkerMemoryManager memory{environment, registry};
@@ -86,7 +87,7 @@ void TransactionService::handle_message(const Message& message, TimePoint now) {
 void TransactionService::handle_link_failure(Endpoint peer, LinkFailure /*failure*/,
                                              std::string_view /*reason*/, TimePoint now) {
   components_->environment.now = now;
-  components_->step_window.handle_messages();
+  components_->message_prefetch_batch.handle_messages();
   if (peer.is_client()) {
     components_->environment.programs.remove_client(peer);
     components_->router.remove_client(peer);
@@ -101,7 +102,7 @@ TimePoint TransactionService::poll(TimePoint now) {
   WorkerEnvironment& environment = components.environment;
   environment.now = now;
   environment.admission.update_utilization(now);
-  components.step_window.handle_messages();
+  components.message_prefetch_batch.handle_messages();
   TimePoint wake_time = components.memory.poll() ? now : kNever;
   wake_time = std::min(wake_time, components.forwarder.poll());
   environment.admission.resume_waiters(now, [&](const AdmissionWaiter& waiter, bool is_admitted) {
@@ -110,7 +111,7 @@ TimePoint TransactionService::poll(TimePoint now) {
   });
   environment.evaluator.reset_total_work();
   environment.slices.has_run_slice = false;
-  components.request_window.execute_batches(components.registry.get_batches());
+  components.request_prefetch_batch.execute_batches(components.registry.get_batches());
   components.visit_servers(
       [&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
   const bool accepts_requests = environment.admission.accepts_requests(now);
@@ -168,7 +169,7 @@ void TransactionService::stop_primary(PartitionId partition, TimePoint now) {
   WorkerEnvironment& environment = components_->environment;
   environment.now = now;
   if (const auto server = components_->registry.remove_server(partition)) {
-    components_->step_window.remove_server(*server, environment);
+    components_->message_prefetch_batch.remove_server(*server, environment);
     environment.prepare_budget.remove_partition(partition);
     server->refuse_all(
         RefusalReason::kNotPrimary,
@@ -186,14 +187,14 @@ void TransactionService::handle_notification(const Message& message) {
     decline_message(environment, message);
     return;
   }
-  if (replica->server && components_->step_window.add_message(*replica->server, message))
+  if (replica->server && components_->message_prefetch_batch.add_message(*replica->server, message))
       [[likely]] {
     replica->request_count +=
-        message.type == StepRequest::kType || message.type == Handoff::kType ? 1 : 0;
+        message.type == ParticipantRequest::kType || message.type == Handoff::kType ? 1 : 0;
     return;
   }
   if (message.type != CommitAcknowledgement::kType) {
-    components_->step_window.handle_messages();
+    components_->message_prefetch_batch.handle_messages();
   }
   dispatch_message<ReplicaDigestRequest>(message, [&](const ReplicaDigestRequest& request) {
     if (const std::optional<StateDigest> digest = replica->state.get_digest(request.lsn)) {
@@ -217,7 +218,7 @@ void TransactionService::handle_notification(const Message& message) {
 
 void TransactionService::handle_local_message(const Message& message) {
   WorkerEnvironment& environment = components_->environment;
-  components_->step_window.handle_messages();
+  components_->message_prefetch_batch.handle_messages();
   components_->memory.handle_message(message);
   dispatch_message<InstallView>(message,
                                 [&](const InstallView& install) { install_view(install.view); });

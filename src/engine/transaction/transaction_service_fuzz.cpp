@@ -46,9 +46,9 @@ void run_input(ByteView input) {
   for (Decoder decoder(input); !decoder.get_remainder().empty();) {
     const auto selector = decoder.read<std::uint8_t>();
     const auto bytes = decoder.read<ByteView>();
-    decode_as_each<StepRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest, Handoff,
-                   CommitStatusRequest, CommitStatusReply, DiscardNotice, RowAccess, FetchedRows,
-                   ReplicaDigestRequest, ReplicaDigestReply>(bytes);
+    decode_as_each<ParticipantRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest,
+                   Handoff, CommitStatusRequest, CommitStatusReply, DiscardNotice, RowAccess,
+                   FetchedRows, ReplicaDigestRequest, ReplicaDigestReply>(bytes);
     const PartitionId partition{static_cast<std::uint16_t>(selector / 32 % 4)};
     SentFrame frame{kClient, cluster.get_primary(partition).endpoint,
                     make_message_type(MessageFamily::kClient, selector % 32), std::string(bytes)};

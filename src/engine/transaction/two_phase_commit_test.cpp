@@ -152,10 +152,10 @@ TEST_F(TwoPhaseCommitTest, OppositeTransfersDoNotDeadlock) {
 }
 
 TEST_F(TwoPhaseCommitTest, AgeFollowsTheClockOfTheClusterAndNotOfTheHost) {
-  hold_messages<StepRequest>();
+  hold_messages<ParticipantRequest>();
   const auto start_transfer = [&](std::int64_t source) {
     send_program(make_transfer(source, ids[2], 30));
-    return Decoder(held_frames.back().payload).read<StepRequest>().age.start_microseconds;
+    return Decoder(held_frames.back().payload).read<ParticipantRequest>().age.start_microseconds;
   };
   const std::int64_t host_time = start_transfer(ids[0]);
   broadcast_message(ClusterTimeUpdate{.age_clock_offset_microseconds = 5'000'000});
@@ -175,7 +175,7 @@ TEST_F(TwoPhaseCommitTest, OvertakenReadFallsBackToLocks) {
 
 TEST_F(TwoPhaseCommitTest, ReadOfUnchangedRemoteRowsTakesOneRoundWhileTheHomeRowChanges) {
   learn_committed_versions();
-  hold_messages<StepRequest>();
+  hold_messages<ParticipantRequest>();
   const RequestId read = send_program(make_read({ids[0], ids[2], ids[3]}));
   send_program(make_debit(ids[0], 10));
   for (const SentFrame& step : std::exchange(held_frames, {})) {
@@ -189,7 +189,7 @@ TEST_F(TwoPhaseCommitTest, ReadOfUnchangedRemoteRowsTakesOneRoundWhileTheHomeRow
 
 TEST_F(TwoPhaseCommitTest, HomeIsReadAgainIfARemoteRowIsNewerThanItsFirstRead) {
   learn_committed_versions();
-  hold_messages<StepRequest>();
+  hold_messages<ParticipantRequest>();
   const RequestId read = send_program(make_read({ids[0], ids[2], ids[3]}));
   should_hold = nullptr;
   send_program(make_transfer(ids[0], ids[2], 30));
@@ -211,7 +211,7 @@ TEST_F(TwoPhaseCommitTest, ReadDoesNotCombineCopiedHomeRowsWithANewerReferenceRo
   };
   debit_and_set_price(5);
   learn_committed_versions();
-  hold_messages<StepRequest>();
+  hold_messages<ParticipantRequest>();
   Program program = make_read({ids[0], ids[2]});
   program.read("rate", {1}).returning_columns({"price"});
   const RequestId read = send_program(program);
@@ -314,7 +314,7 @@ TEST_F(TwoPhaseCommitTest, StepThatWaitsForALockIsNotTakenForLost) {
 TEST_F(TwoPhaseCommitTest, RecoversFromTheSilentLossOfAnyMessageAndOfItsStatus) {
   std::int64_t commit_count = 0;
   for (const MessageType type :
-       {StepRequest::kType, Vote::kType, Resolution::kType, CommitAcknowledgement::kType}) {
+       {ParticipantRequest::kType, Vote::kType, Resolution::kType, CommitAcknowledgement::kType}) {
     for (const MessageType status_type : {CommitStatusRequest::kType, CommitStatusReply::kType}) {
       should_hold = [&](const SentFrame& frame) {
         return frame.type == type || frame.type == status_type;
@@ -332,7 +332,7 @@ TEST_F(TwoPhaseCommitTest, RecoversFromTheSilentLossOfAnyMessageAndOfItsStatus) 
 }
 
 TEST_F(TwoPhaseCommitTest, DuplicatePrepareAfterCommitAborts) {
-  hold_messages<StepRequest>();
+  hold_messages<ParticipantRequest>();
   send_program(make_transfer(ids[0], ids[2], 30));
   const SentFrame prepare = held_frames.at(0);
   hold_messages<CommitAcknowledgement>();
@@ -424,7 +424,7 @@ TEST(LargeTransactionTest, SendsStepsInRoundsOfBoundedSize) {
   AccountCluster cluster({.running_transaction_bytes = 1});
   Program program = make_transfer(cluster.ids[0], cluster.ids[1], 30);
   program.update("account", {cluster.ids[3]}).set("balance", 0);
-  cluster.hold_messages<StepRequest>();
+  cluster.hold_messages<ParticipantRequest>();
   const RequestId write = cluster.send_program(program);
   EXPECT_EQ(cluster.held_frames.size(), 1);
   cluster.release_held_frames();

@@ -169,11 +169,11 @@ TEST_F(UniqueKeyTest, WriteCommitsAlthoughOthersChangeItsKeyInEveryRound) {
     // Only the steps of this write are slow. It is the first one to send any.
     std::optional<std::uint64_t> slow_number;
     should_hold = [&](const SentFrame& frame) {
-      if (frame.type != StepRequest::kType) {
+      if (frame.type != ParticipantRequest::kType) {
         return false;
       }
       const std::uint64_t number =
-          Decoder(frame.payload).read<StepRequest>().id.attempt.transaction_number;
+          Decoder(frame.payload).read<ParticipantRequest>().id.attempt.transaction_number;
       slow_number = slow_number.value_or(number);
       return number == slow_number;
     };

@@ -46,7 +46,7 @@ bool WorkerMemoryManager::poll() {
   row_memory_.set_growth_limit((limit_bytes - std::min(limit_bytes, used_bytes_)) / replica_count_);
   bool has_work = row_memory_.compact_rows(contents, limit_bytes);
   for (const auto& replica : registry_.get_replicas()) {
-    has_work |= replica->state.run_background_step(environment_.settings.scan_page_bytes);
+    has_work |= replica->state.run_background_task(environment_.settings.scan_page_bytes);
   }
   return has_work;
 }

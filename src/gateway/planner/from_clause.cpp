@@ -71,7 +71,7 @@ TableReference FromClause::add_table(const ParseNode& relation) {
   TableReference table = open_table(relation);
   state_.require_grant(Privilege::kSelect, table);
   declare_table(table, relation);
-  items_.push_back({{get_alias(relation)}, table.source, OperationDraft{{.target = table}}});
+  items_.push_back({{get_alias(relation)}, table.source, TableOperationBuilder{{.target = table}}});
   return table;
 }
 
@@ -254,10 +254,10 @@ void FromClause::add_condition(const ParseNode& where_clause) {
 }
 
 AccessPath FromClause::choose_path(const Item& item, SourceSet known_sources) const {
-  if (!item.draft) {
+  if (!item.builder) {
     return {.rank = kQueryResultRank};
   }
-  return choose_access_path(item.draft->result.target,
+  return choose_access_path(item.builder->result.target,
                             item.source.is_outer ? item.outer_conjuncts : conjuncts_, known_sources,
                             state_.policy);
 }
@@ -271,7 +271,7 @@ void FromClause::plan_joins() {
   // Such a table can only come first.
   const auto is_keyless = [&](const Item& item) {
     const SourceSet others = &item == items_.data() ? inner_sources : ~SourceSet{0};
-    return items_.size() > 1 && item.draft && !item.source.is_outer &&
+    return items_.size() > 1 && item.builder && !item.source.is_outer &&
            !choose_path(item, others & ~item.bit).has_key();
   };
   SourceSet known_sources = 0;
@@ -293,13 +293,13 @@ void FromClause::plan_joins() {
       best_path = choose_path(*best, 0);
     }
     std::rotate(next, best, best + 1);
-    if (next->draft) {
+    if (next->builder) {
       if (!best_path.has_key() && next != items_.begin()) {
         throw_unsupported(
             fmt::format("a JOIN without a key or index of \"{}\"", next->source.alias),
             "Compare the columns of a key or an index with =.");
       }
-      TableOperation& read = next->draft->result;
+      TableOperation& read = next->builder->result;
       read.access = std::move(best_path);
       if (read.access.fallback) {
         state_.plan.add_fallback(*read.access.fallback);
@@ -331,7 +331,7 @@ void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_l
       throw SqlError(sqlstate::kUndefinedTable, "the ON clause refers to a table outside its join");
     }
     item.conjuncts.push_back(conjunct);
-    const AccessPath* access = item.draft ? &item.draft->result.access : nullptr;
+    const AccessPath* access = item.builder ? &item.builder->result.access : nullptr;
     if (access != nullptr && std::ranges::count(access->implied_conjuncts, conjunct) > 0) {
       continue;
     }
@@ -342,22 +342,22 @@ void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_l
     const bool is_pushed =
         access != nullptr && filter->is_pushable(item.bit) &&
         (filter->node_count <= kMaxRepeatedNodeCount || !access->has_several_keys());
-    (is_pushed ? item.draft->filter : item.source.join_filter).push_back(filter);
+    (is_pushed ? item.builder->filter : item.source.join_filter).push_back(filter);
   }
 }
 
-OperationDraft* FromClause::find_single_read() {
-  return items_.size() == 1 && items_[0].draft && items_[0].source.join_filter.empty()
-             ? &*items_[0].draft
+TableOperationBuilder* FromClause::find_single_read() {
+  return items_.size() == 1 && items_[0].builder && items_[0].source.join_filter.empty()
+             ? &*items_[0].builder
              : nullptr;
 }
 
 bool FromClause::is_determined_by(const SqlExpression& column, const ExpressionList& keys) const {
   const auto item = std::ranges::find(items_, column.sources, &Item::bit);
-  if (!item->draft) {
+  if (!item->builder) {
     return false;
   }
-  const TableReference& table = item->draft->result.target;
+  const TableReference& table = item->builder->result.target;
   return std::ranges::all_of(table.table->get_primary_key_columns(), [&](std::uint16_t index) {
     return std::ranges::any_of(keys, [&](const ExpressionPointer& key) {
       return is_same_expression(*key, *table.reference_value(index));
@@ -366,16 +366,16 @@ bool FromClause::is_determined_by(const SqlExpression& column, const ExpressionL
 }
 
 void FromClause::add_read_by_key(Item& item) {
-  OperationDraft draft = *item.draft;
-  draft.filter.clear();
-  draft.row_limit = nullptr;
-  const TableReference& table = draft.result.target;
-  draft.result.access = {.kind = KeyKind::kPrimary};
+  TableOperationBuilder builder = *item.builder;
+  builder.filter.clear();
+  builder.row_limit = nullptr;
+  const TableReference& table = builder.result.target;
+  builder.result.access = {.kind = KeyKind::kPrimary};
   for (const std::uint16_t index : table.get_definition().key_columns) {
-    draft.result.access.key_columns.push_back({index, {table.reference_column(index)}});
+    builder.result.access.key_columns.push_back({index, {table.reference_column(index)}});
   }
-  draft.fetch_columns(item.conjuncts);
-  item.source.read_by_key = std::move(draft).build_operation();
+  builder.fetch_columns(item.conjuncts);
+  item.source.read_by_key = std::move(builder).build_operation();
   item.source.conjuncts = item.conjuncts;
 }
 
@@ -383,7 +383,7 @@ void FromClause::build_sources(ExpressionList needed_values, Query& query) {
   const auto add_needed = [&](const ExpressionList& values) {
     needed_values.insert(needed_values.end(), values.begin(), values.end());
   };
-  if (query.lock_wait == LockWait::kSkip && (items_.size() != 1 || !items_[0].draft)) {
+  if (query.lock_wait == LockWait::kSkip && (items_.size() != 1 || !items_[0].builder)) {
     throw_unsupported("SKIP LOCKED in a query that does not read exactly one table");
   }
   query.filter = conjuncts_;
@@ -393,25 +393,25 @@ void FromClause::build_sources(ExpressionList needed_values, Query& query) {
     add_needed(item.source.join_filter);
     add_needed(item.source.filter);
     add_needed(item.source.call ? item.source.call->operands : ExpressionList());
-    if (item.draft) {
-      TableOperation& read = item.draft->result;
+    if (item.builder) {
+      TableOperation& read = item.builder->result;
       if (query.locks_rows &&
           (read.access.kind != KeyKind::kPrimary || query.lock_wait != LockWait::kBlock)) {
         for (const std::uint16_t column_index : read.target.get_definition().key_columns) {
           needed_values.push_back(read.target.reference_column(column_index));
         }
       }
-      item.draft->fetch_columns(needed_values);
+      item.builder->fetch_columns(needed_values);
       if (query.lock_wait == LockWait::kSkip) {
         add_read_by_key(item);
       }
       // The arguments of this read come from the sources before it.
-      add_needed(item.draft->filter);
+      add_needed(item.builder->filter);
       add_needed(read.access.implied_conjuncts);
       for (const KeyBound& bound : {read.access.lower_bound, read.access.upper_bound}) {
         add_needed(bound.value ? ExpressionList{bound.value} : ExpressionList());
       }
-      item.source.read = std::move(*item.draft).build_operation();
+      item.source.read = std::move(*item.builder).build_operation();
     }
     query.sources[index] = std::move(item.source);
   }

@@ -44,7 +44,7 @@ class FromClause {
   void plan_joins();
   // Returns the read of the only source if that is a table and the cluster evaluates all of its
   // conditions, and otherwise null. Precondition: plan_joins has run.
-  OperationDraft* find_single_read();
+  TableOperationBuilder* find_single_read();
   // Returns true if `keys` include the primary key of the table of `column`.
   [[nodiscard]] bool is_determined_by(const SqlExpression& column,
                                       const ExpressionList& keys) const;
@@ -55,7 +55,7 @@ class FromClause {
   struct Item {
     Source source;
     SourceSet bit = 0;
-    std::optional<OperationDraft> draft{};
+    std::optional<TableOperationBuilder> builder{};
     ExpressionList outer_conjuncts{};  // The ON clause of a left join.
     SourceSet required_sources = 0;    // They must precede it.
     ExpressionList conjuncts{};        // Those that are assigned to it.

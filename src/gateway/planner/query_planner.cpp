@@ -165,14 +165,14 @@ void QueryPlanner::pad_output_values() {
   }
 }
 
-void QueryPlanner::push_down_output(OperationDraft& draft) {
+void QueryPlanner::push_down_output(TableOperationBuilder& builder) {
   for (ExpressionPointer& value : output_.values) {
     if (value->kind != SqlExpression::Kind::kColumn && !value->has_call &&
         value->type.is_storable() &&
         !(value->kind == SqlExpression::Kind::kLiteral && value->value.is_null()) &&
-        value->is_pushable(draft.result.target.source)) {
+        value->is_pushable(builder.result.target.source)) {
       const std::size_t row_index = scope_.allocate_entries(1);
-      draft.add_result(value, row_index);
+      builder.add_result(value, row_index);
       value = make_column(kVariableSource, row_index, value->type);
     }
   }

@@ -25,7 +25,7 @@ class QueryPlanner {
   void pad_output_values();
   // Lets the cluster compute the output values that it can, so that a transaction depends on those
   // and not on the columns in them.
-  void push_down_output(OperationDraft& draft);
+  void push_down_output(TableOperationBuilder& builder);
 
   // select_planner.cpp
   void plan_select(const ParseNode& statement);
@@ -42,26 +42,26 @@ class QueryPlanner {
   bool match_order(const TableReference& table, AccessPath& access) const;
   // Replaces the read of a whole table by one of an index that has that order, if there is one.
   void choose_ordering_index(TableOperation& read);
-  void push_down_order(OperationDraft& draft);
+  void push_down_order(TableOperationBuilder& builder);
   void finish_select();
 
   // write_planner.cpp
   void plan_insert(const ParseNode& statement);
   void plan_copy_from(const ParseNode& statement);
   void plan_update_or_delete(const ParseNode& statement);
-  OperationDraft start_insertion(const ParseNode& relation);
+  TableOperationBuilder start_insertion(const ParseNode& relation);
   void translate_inserted_rows(const ParseNode& statement, const SqlTable& table);
   void add_inserted_row(const SqlTable& table, const std::vector<std::uint16_t>& columns,
                         const ExpressionList& values);
-  void translate_conflict_clause(const ParseNode& clause, OperationDraft& draft);
+  void translate_conflict_clause(const ParseNode& clause, TableOperationBuilder& builder);
   std::vector<ColumnAssignment> translate_assignments(const std::vector<ParseNode>& targets,
-                                                      OperationDraft& draft);
+                                                      TableOperationBuilder& builder);
   void check_expiry_assignment(const SqlTable& table, std::uint16_t column_index) const;
   void translate_returning(const ParseNode& statement);
   void check_generated_column(const SqlTable& table, std::uint16_t column_index) const;
-  void add_foreign_key_triggers(OperationDraft& draft);
-  void add_gateway_checks(OperationDraft& draft);
-  void finish_write(OperationDraft draft);
+  void add_foreign_key_triggers(TableOperationBuilder& builder);
+  void add_gateway_checks(TableOperationBuilder& builder);
+  void finish_write(TableOperationBuilder builder);
 
   PlanningState& state_;
   bool pads_output_;

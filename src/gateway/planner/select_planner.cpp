@@ -151,7 +151,8 @@ void QueryPlanner::finish_select() {
   }
   pad_output_values();
   from_.plan_joins();
-  if (OperationDraft* read = from_.find_single_read(); read != nullptr && !output_.is_grouped) {
+  if (TableOperationBuilder* read = from_.find_single_read();
+      read != nullptr && !output_.is_grouped) {
     push_down_order(*read);
     push_down_output(*read);
   }
@@ -314,27 +315,27 @@ void QueryPlanner::choose_ordering_index(TableOperation& read) {
 }
 
 // If the requested order is that of the access path, the cluster can stop at the limit.
-void QueryPlanner::push_down_order(OperationDraft& draft) {
-  AccessPath& access = draft.result.access;
+void QueryPlanner::push_down_order(TableOperationBuilder& builder) {
+  AccessPath& access = builder.result.access;
   if (access.kind == KeyKind::kPrimary || access.kind == KeyKind::kUnique || output_.is_distinct ||
       !output_.distinct_keys.empty() || (access.kind == KeyKind::kScan && !output_.limit)) {
     return;
   }
   if (access.kind == KeyKind::kScan && state_.policy != AccessPolicy::kNoIndex) {
     if (!output_.sort_keys.empty()) {
-      choose_ordering_index(draft.result);
+      choose_ordering_index(builder.result);
     } else if (state_.policy == AccessPolicy::kAny) {
       access.is_unordered = true;
       state_.plan.add_fallback(AccessPolicy::kNoEnumeration);
     }
   }
-  if (!match_order(draft.result.target, access)) {
+  if (!match_order(builder.result.target, access)) {
     return;
   }
   output_.is_presorted = !access.has_several_keys();
   if (output_.limit && query_.lock_wait == LockWait::kSkip) {
     query_.row_limit_index = scope_.allocate_entries(1);
-    draft.row_limit = make_column(kVariableSource, *query_.row_limit_index, SqlTypeId::kInt8);
+    builder.row_limit = make_column(kVariableSource, *query_.row_limit_index, SqlTypeId::kInt8);
   } else if (output_.limit) {
     const auto clamp_count = [](const ExpressionPointer& count) {
       const SqlType type = SqlTypeId::kInt8;
@@ -343,10 +344,10 @@ void QueryPlanner::push_down_order(OperationDraft& draft) {
           {make_literal(0, type),
            make_operator(Opcode::kMinimum, type, {count, make_literal(INT32_MAX, type)})});
     };
-    draft.row_limit = output_.offset
-                          ? make_operator(Opcode::kAdd, SqlTypeId::kInt8,
-                                          {clamp_count(output_.limit), clamp_count(output_.offset)})
-                          : clamp_count(output_.limit);
+    builder.row_limit =
+        output_.offset ? make_operator(Opcode::kAdd, SqlTypeId::kInt8,
+                                       {clamp_count(output_.limit), clamp_count(output_.offset)})
+                       : clamp_count(output_.limit);
   }
 }
 

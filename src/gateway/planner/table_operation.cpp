@@ -19,11 +19,13 @@ constexpr OperationKind get_operation_kind(StatementKind kind) {
   return OperationKind::kRead;
 }
 
-// Builds the templates of one draft.
+// Builds the templates of one operation.
 class TemplateFactory {
  public:
-  explicit TemplateFactory(const OperationDraft& draft)
-      : draft_(draft), plan_(draft.result), table_(plan_.target.get_definition()) {}
+  explicit TemplateFactory(const TableOperationBuilder& operation_builder)
+      : operation_builder_(operation_builder),
+        plan_(operation_builder.result),
+        table_(plan_.target.get_definition()) {}
 
   [[nodiscard]] TemplateBuilder select_by_primary_key() const {
     TemplateBuilder builder = start_read();
@@ -38,7 +40,7 @@ class TemplateFactory {
     TemplateBuilder builder = start_read();
     std::vector<Expression> values;
     for (const std::uint16_t column_index : table_.unique_keys[unique_key_index].columns) {
-      values.push_back(builder.add_argument(draft_.reference_variable(column_index)));
+      values.push_back(builder.add_argument(operation_builder_.reference_variable(column_index)));
     }
     const UniqueKeySchema& key = table_.schema.unique_keys[unique_key_index];
     builder.get_operation().key =
@@ -52,7 +54,7 @@ class TemplateFactory {
     for (const std::uint16_t column_index : table_.unique_keys[unique_key_index].columns) {
       builder.get_operation().conditions.push_back(
           {column(table_.schema.columns[column_index].name) ==
-               builder.add_argument(draft_.reference_variable(column_index)),
+               builder.add_argument(operation_builder_.reference_variable(column_index)),
            ConditionAction::kSkip});
     }
     return builder;
@@ -93,21 +95,22 @@ class TemplateFactory {
   }
 
   [[nodiscard]] TemplateBuilder add_filter(TemplateBuilder builder) const {
-    if (!draft_.filter.empty()) {
+    if (!operation_builder_.filter.empty()) {
       const ExpressionPointer filter =
-          reduce_operands(Opcode::kAnd, SqlTypeId::kBool, draft_.filter);
+          reduce_operands(Opcode::kAnd, SqlTypeId::kBool, operation_builder_.filter);
       builder.get_operation().conditions.push_back(
           {row_exists() && builder.lower_expression(filter), ConditionAction::kSkip});
     }
-    if (draft_.row_limit) {
-      builder.get_operation().row_limit = builder.add_argument(draft_.row_limit);
+    if (operation_builder_.row_limit) {
+      builder.get_operation().row_limit = builder.add_argument(operation_builder_.row_limit);
     }
     return builder;
   }
 
   [[nodiscard]] TemplateBuilder add_effects(TemplateBuilder builder) const {
     builder.get_operation().kind = get_operation_kind(plan_.kind);
-    builder.get_operation().assignments = lower_assignments(draft_.assignments, builder);
+    builder.get_operation().assignments =
+        lower_assignments(operation_builder_.assignments, builder);
     return add_results(std::move(builder));
   }
 
@@ -116,10 +119,10 @@ class TemplateFactory {
     builder.defer_errors();
     Operation& operation = builder.get_operation();
     operation.kind = OperationKind::kUpdate;
-    operation.assignments = lower_assignments(draft_.conflict_assignments, builder);
-    if (draft_.conflict_filter) {
+    operation.assignments = lower_assignments(operation_builder_.conflict_assignments, builder);
+    if (operation_builder_.conflict_filter) {
       operation.conditions.push_back(
-          {row_exists() && builder.lower_expression(draft_.conflict_filter),
+          {row_exists() && builder.lower_expression(operation_builder_.conflict_filter),
            ConditionAction::kSkip});
     }
     return builder.build_template();
@@ -132,10 +135,10 @@ class TemplateFactory {
     }
     const bool returns_new_row =
         plan_.kind == StatementKind::kInsert || plan_.kind == StatementKind::kUpdate;
-    for (const ExpressionPointer& value : draft_.returned_values) {
+    for (const ExpressionPointer& value : operation_builder_.returned_values) {
       const bool is_new =
-          returns_new_row &&
-          std::ranges::count(draft_.old_value_indexes, operation.returned_values.size()) == 0;
+          returns_new_row && std::ranges::count(operation_builder_.old_value_indexes,
+                                                operation.returned_values.size()) == 0;
       operation.returned_values.push_back(
           builder.lower_expression(value, is_new ? Opcode::kNewColumn : Opcode::kColumn));
     }
@@ -154,12 +157,13 @@ class TemplateFactory {
     Operation& operation = builder.get_operation();
     // Reading the proposed row makes the cluster check its constraints even if it is then skipped.
     Expression may_write = !is_null(new_column(table_.schema.primary_key[0])) && !row_exists();
-    if (!draft_.conflict_assignments.empty()) {
+    if (!operation_builder_.conflict_assignments.empty()) {
       operation.kind = OperationKind::kUpsert;
       builder.defer_errors();
-      operation.conflict_assignments = lower_assignments(draft_.conflict_assignments, builder);
-      may_write = draft_.conflict_filter
-                      ? may_write || builder.lower_expression(draft_.conflict_filter)
+      operation.conflict_assignments =
+          lower_assignments(operation_builder_.conflict_assignments, builder);
+      may_write = operation_builder_.conflict_filter
+                      ? may_write || builder.lower_expression(operation_builder_.conflict_filter)
                       : true;
     }
     operation.conditions.push_back({std::move(may_write), ConditionAction::kSkip});
@@ -189,27 +193,29 @@ class TemplateFactory {
     return lowered;
   }
 
-  const OperationDraft& draft_;
+  const TableOperationBuilder& operation_builder_;
   const TableOperation& plan_;
   const Table& table_;
 };
 
-bool needs_existing_row(const OperationDraft& draft) {
-  const SourceSet source = draft.result.target.source;
-  return (draft.conflict_filter && !draft.conflict_filter->is_pushable(source)) ||
-         std::ranges::any_of(draft.conflict_assignments, [&](const ColumnAssignment& assignment) {
-           return !assignment.value->is_pushable(source);
-         });
+bool needs_existing_row(const TableOperationBuilder& operation_builder) {
+  const SourceSet source = operation_builder.result.target.source;
+  return (operation_builder.conflict_filter &&
+          !operation_builder.conflict_filter->is_pushable(source)) ||
+         std::ranges::any_of(operation_builder.conflict_assignments,
+                             [&](const ColumnAssignment& assignment) {
+                               return !assignment.value->is_pushable(source);
+                             });
 }
 
 }  // namespace
 
-void OperationDraft::add_result(ExpressionPointer value, std::size_t row_index) {
+void TableOperationBuilder::add_result(ExpressionPointer value, std::size_t row_index) {
   returned_values.push_back(std::move(value));
   result.result_indexes.push_back(row_index);
 }
 
-void OperationDraft::fetch_columns(const ExpressionList& values) {
+void TableOperationBuilder::fetch_columns(const ExpressionList& values) {
   ExpressionList columns;
   for (const ExpressionPointer& value : values) {
     collect_columns(value, columns);
@@ -222,19 +228,19 @@ void OperationDraft::fetch_columns(const ExpressionList& values) {
   }
 }
 
-void OperationDraft::add_finder(std::size_t unique_key_index) {
+void TableOperationBuilder::add_finder(std::size_t unique_key_index) {
   const TemplateFactory factory(*this);
   result.finders.push_back(
       {unique_key_index, factory.return_primary_key(factory.select_by_unique_key(unique_key_index)),
        factory.return_primary_key(factory.select_candidate(unique_key_index))});
 }
 
-ExpressionPointer OperationDraft::reference_variable(std::uint16_t column_index) const {
+ExpressionPointer TableOperationBuilder::reference_variable(std::uint16_t column_index) const {
   return make_column(kVariableSource, result.variable_offset + column_index,
                      result.target.table->columns[column_index].type);
 }
 
-TableOperation OperationDraft::build_operation() && {
+TableOperation TableOperationBuilder::build_operation() && {
   const TemplateFactory factory(*this);
   const TemplateBuilder selection = factory.add_filter(factory.select_by_access_path());
   const TemplateBuilder complete = factory.add_effects(selection);

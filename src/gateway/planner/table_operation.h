@@ -68,7 +68,7 @@ struct ColumnAssignment {
 };
 
 // Collects the parts of a TableOperation, and builds its templates.
-struct OperationDraft {
+struct TableOperationBuilder {
   // The cluster computes `value`, and the executor stores it at `row_index`.
   void add_result(ExpressionPointer value, std::size_t row_index);
   // Adds the target's columns that `values` refer to.

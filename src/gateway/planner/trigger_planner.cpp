@@ -131,7 +131,8 @@ void TriggerPlanner::change_assignments(const TableReference& target,
   }
 }
 
-TriggerPlanner::Rows TriggerPlanner::return_rows(TriggerEvent event, OperationDraft& draft) {
+TriggerPlanner::Rows TriggerPlanner::return_rows(TriggerEvent event,
+                                                 TableOperationBuilder& builder) {
   Rows rows;
   for (const bool is_old : {false, true}) {
     if (event == (is_old ? TriggerEvent::kInsert : TriggerEvent::kDelete)) {
@@ -139,10 +140,10 @@ TriggerPlanner::Rows TriggerPlanner::return_rows(TriggerEvent event, OperationDr
     }
     for (std::size_t index = 0; index < table_->columns.size(); ++index) {
       if (is_old) {
-        draft.old_value_indexes.push_back(draft.returned_values.size());
+        builder.old_value_indexes.push_back(builder.returned_values.size());
       }
       const std::size_t row_index = scope_.allocate_entries(1);
-      draft.add_result(draft.result.target.reference_column(index), row_index);
+      builder.add_result(builder.result.target.reference_column(index), row_index);
       (is_old ? rows.old_values : rows.new_values)
           .push_back(make_column(kVariableSource, row_index, table_->columns[index].type));
     }
@@ -150,7 +151,7 @@ TriggerPlanner::Rows TriggerPlanner::return_rows(TriggerEvent event, OperationDr
   return rows;
 }
 
-void TriggerPlanner::add_calls(OperationDraft& draft, Query& query) {
+void TriggerPlanner::add_calls(TableOperationBuilder& builder, Query& query) {
   using enum TriggerEvent;
   const auto [event, event_name] =
       query.kind == StatementKind::kInsert   ? std::pair(kInsert, "INSERT")
@@ -158,14 +159,14 @@ void TriggerPlanner::add_calls(OperationDraft& draft, Query& query) {
                                              : std::pair(kDelete, "DELETE");
   std::optional<Rows> rows;
   for (const Trigger& trigger : triggers_) {
-    if (!trigger.assignments && !draft.conflict_assignments.empty() &&
+    if (!trigger.assignments && !builder.conflict_assignments.empty() &&
         (is_fired(trigger, kInsert) || is_fired(trigger, kUpdate))) {
       throw_unsupported("ON CONFLICT DO UPDATE with a trigger that does more than assign fields");
     }
     if (trigger.assignments || !is_fired(trigger, event)) {
       continue;
     }
-    rows = rows ? rows : return_rows(event, draft);
+    rows = rows ? rows : return_rows(event, builder);
     const SqlType& row_type = trigger.routine->result_type;
     ExpressionList arguments;
     for (const ExpressionList* values : {&rows->new_values, &rows->old_values}) {

@@ -15,8 +15,8 @@ class TriggerPlanner {
   // These apply the triggers that assign fields of NEW. `row` has all columns.
   void change_inserted_row(ExpressionList& row);
   void change_assignments(const TableReference& target, std::vector<ColumnAssignment>& assignments);
-  // Adds the other triggers to `query`, and their arguments to the results of `draft`.
-  void add_calls(OperationDraft& draft, Query& query);
+  // Adds the other triggers to `query`, and their arguments to the results of `builder`.
+  void add_calls(TableOperationBuilder& builder, Query& query);
 
  private:
   // Both have all columns, or none if the event has no such row.
@@ -30,7 +30,7 @@ class TriggerPlanner {
   ExpressionPointer translate_condition(const Trigger& trigger, const Rows& rows);
   // Changes `rows.new_values`.
   void assign_fields(TriggerEvent event, Rows& rows);
-  Rows return_rows(TriggerEvent event, OperationDraft& draft);
+  Rows return_rows(TriggerEvent event, TableOperationBuilder& builder);
 
   PlanningState& state_;
   NameScope& scope_;

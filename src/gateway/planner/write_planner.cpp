@@ -47,9 +47,9 @@ ParseNode get_assigned_value(const ParseNode& node) {
   return items[node.get_integer("colno") - 1];
 }
 
-void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
+void choose_conflict_targets(const ParseNode& target, TableOperationBuilder& builder) {
   target.allow_fields({"indexElems", "conname"});
-  const SqlTable& table = *draft.result.target.table;
+  const SqlTable& table = *builder.result.target.table;
   const std::vector<std::string> names = get_target_names(target.get_list("indexElems"));
   const std::vector<std::uint16_t> columns = table.resolve_columns(names);
   const auto is_target = [&](const std::string& name, const std::vector<std::uint16_t>& key) {
@@ -57,24 +57,24 @@ void choose_conflict_targets(const ParseNode& target, OperationDraft& draft) {
                                      : std::ranges::is_permutation(columns, key));
   };
   const Table& definition = *table.definition;
-  draft.result.conflict->handles_primary_key =
+  builder.result.conflict->handles_primary_key =
       is_target(table.get_primary_key_name(), definition.key_columns);
   for (std::size_t index = 0; index < definition.unique_keys.size(); ++index) {
     const UniqueKeySchema& key = definition.schema.unique_keys[index];
     // The cluster already enforces a key that is being built.
     if ((key.is_ready || !target) && is_target(key.name, definition.unique_keys[index].columns)) {
-      draft.add_finder(index);
+      builder.add_finder(index);
     }
   }
-  if (!draft.result.conflict->handles_primary_key && draft.result.finders.empty()) {
+  if (!builder.result.conflict->handles_primary_key && builder.result.finders.empty()) {
     throw SqlError(sqlstate::kInvalidColumnReference,
                    "there is no unique constraint matching the ON CONFLICT specification");
   }
 }
 
 // Returns the assignments with which the cluster can execute `write` on the ranges of `access`.
-std::optional<std::vector<ColumnAssignment>> find_range_assignments(const OperationDraft& write,
-                                                                    const AccessPath& access) {
+std::optional<std::vector<ColumnAssignment>> find_range_assignments(
+    const TableOperationBuilder& write, const AccessPath& access) {
   std::vector<ColumnAssignment> assignments = write.assignments;
   for (auto& [column_index, value] : assignments) {
     value = expand_epoch_functions(value);
@@ -97,21 +97,21 @@ void QueryPlanner::plan_insert(const ParseNode& statement) {
     throw_unsupported("OVERRIDING USER VALUE");
   }
   overrides_identity_ = statement.get_text("override") == "OVERRIDING_SYSTEM_VALUE";
-  OperationDraft draft = start_insertion(statement["relation"]);
-  translate_inserted_rows(statement, *draft.result.target.table);
-  from_.declare_table(draft.result.target, statement["relation"]);
+  TableOperationBuilder builder = start_insertion(statement["relation"]);
+  translate_inserted_rows(statement, *builder.result.target.table);
+  from_.declare_table(builder.result.target, statement["relation"]);
   translate_returning(statement);
   if (const ParseNode clause = statement["onConflictClause"]) {
-    translate_conflict_clause(clause, draft);
+    translate_conflict_clause(clause, builder);
   }
   from_.plan_joins();
   from_.build_sources({}, query_);
-  finish_write(std::move(draft));
+  finish_write(std::move(builder));
 }
 
 void QueryPlanner::plan_copy_from(const ParseNode& statement) {
-  OperationDraft draft = start_insertion(statement["relation"]);
-  const SqlTable& table = *draft.result.target.table;
+  TableOperationBuilder builder = start_insertion(statement["relation"]);
+  const SqlTable& table = *builder.result.target.table;
   const std::vector<std::uint16_t> columns = table.resolve_columns(statement.get_names("attlist"));
   overrides_identity_ = true;
   ExpressionList values;
@@ -126,26 +126,26 @@ void QueryPlanner::plan_copy_from(const ParseNode& statement) {
     values.push_back(make_parameter(values.size(), types.back()));
   }
   add_inserted_row(table, columns, values);
-  finish_write(std::move(draft));
+  finish_write(std::move(builder));
 }
 
-OperationDraft QueryPlanner::start_insertion(const ParseNode& relation) {
+TableOperationBuilder QueryPlanner::start_insertion(const ParseNode& relation) {
   query_.kind = StatementKind::kInsert;
-  OperationDraft draft{{.kind = query_.kind, .target = from_.open_table(relation)}};
-  triggers_.load_triggers(draft.result.target.table);
-  const Table& table = draft.result.target.get_definition();
+  TableOperationBuilder builder{{.kind = query_.kind, .target = from_.open_table(relation)}};
+  triggers_.load_triggers(builder.result.target.table);
+  const Table& table = builder.result.target.get_definition();
   defaults_.resize(table.schema.columns.size());
-  draft.result.variable_offset = scope_.allocate_entries(defaults_.size());
-  draft.result.access.kind = KeyKind::kPrimary;
-  draft.result.adds_unique_entries = !table.unique_keys.empty();
+  builder.result.variable_offset = scope_.allocate_entries(defaults_.size());
+  builder.result.access.kind = KeyKind::kPrimary;
+  builder.result.adds_unique_entries = !table.unique_keys.empty();
   for (std::size_t index = 0; index < defaults_.size(); ++index) {
-    check_expiry_assignment(*draft.result.target.table, index);
+    check_expiry_assignment(*builder.result.target.table, index);
     if (std::ranges::count(table.key_columns, index) == 0) {
-      draft.assignments.push_back(
-          {static_cast<std::uint16_t>(index), draft.reference_variable(index)});
+      builder.assignments.push_back(
+          {static_cast<std::uint16_t>(index), builder.reference_variable(index)});
     }
   }
-  return draft;
+  return builder;
 }
 
 void QueryPlanner::translate_inserted_rows(const ParseNode& statement, const SqlTable& table) {
@@ -215,31 +215,32 @@ void QueryPlanner::add_inserted_row(const SqlTable& table,
   triggers_.change_inserted_row(row);
 }
 
-void QueryPlanner::translate_conflict_clause(const ParseNode& clause, OperationDraft& draft) {
-  const TableReference& target = draft.result.target;
-  ConflictHandling& conflict = draft.result.conflict.emplace();
+void QueryPlanner::translate_conflict_clause(const ParseNode& clause,
+                                             TableOperationBuilder& builder) {
+  const TableReference& target = builder.result.target;
+  ConflictHandling& conflict = builder.result.conflict.emplace();
   for (const CheckSchema& check : target.table->get_schema().checks) {
     conflict.checks.push_back(
-        {check.name, target.import_condition(check.condition, draft.result.variable_offset)});
+        {check.name, target.import_condition(check.condition, builder.result.variable_offset)});
   }
   if (clause.get_text("action") == "ONCONFLICT_UPDATE") {
-    state_.require_grant(Privilege::kSelect, draft.result.target);
-    state_.require_grant(Privilege::kUpdate, draft.result.target);
+    state_.require_grant(Privilege::kSelect, builder.result.target);
+    state_.require_grant(Privilege::kUpdate, builder.result.target);
     if (!clause["infer"]) {
       throw SqlError(sqlstate::kSyntaxError,
                      "ON CONFLICT DO UPDATE requires columns or a constraint name");
     }
     NamedValues excluded;
     for (const std::uint16_t index : target.table->visible_columns) {
-      excluded.push_back({target.table->columns[index].name, draft.reference_variable(index)});
+      excluded.push_back({target.table->columns[index].name, builder.reference_variable(index)});
     }
     scope_.add_relation("excluded", std::move(excluded));
-    draft.conflict_assignments = translate_assignments(clause.get_list("targetList"), draft);
+    builder.conflict_assignments = translate_assignments(clause.get_list("targetList"), builder);
     if (clause["whereClause"]) {
-      draft.conflict_filter = translator_.translate_predicate(clause["whereClause"], "WHERE");
+      builder.conflict_filter = translator_.translate_predicate(clause["whereClause"], "WHERE");
     }
   }
-  choose_conflict_targets(clause["infer"], draft);
+  choose_conflict_targets(clause["infer"], builder);
 }
 
 // If the cluster can evaluate all of it, the statement is one operation for each key. Otherwise it
@@ -249,12 +250,12 @@ void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
                           "whereClause", "returningList"});
   query_.kind = statement["targetList"] ? StatementKind::kUpdate : StatementKind::kDelete;
   const TableReference target = from_.add_table(statement["relation"]);
-  OperationDraft draft{{.kind = query_.kind, .target = target}};
+  TableOperationBuilder builder{{.kind = query_.kind, .target = target}};
   triggers_.load_triggers(target.table);
   from_.add_items(statement.get_list(statement["targetList"] ? "fromClause" : "usingClause"));
   from_.add_condition(statement["whereClause"]);
   translate_returning(statement);
-  draft.assignments = translate_assignments(statement.get_list("targetList"), draft);
+  builder.assignments = translate_assignments(statement.get_list("targetList"), builder);
   from_.plan_joins();
 
   bool are_assignments_pushable = true;
@@ -265,42 +266,42 @@ void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
     std::ranges::copy_if(columns, std::back_inserter(needed_values),
                          [&](const auto& column) { return column->sources != target.source; });
   };
-  for (const auto& [column_index, value] : draft.assignments) {
+  for (const auto& [column_index, value] : builder.assignments) {
     are_assignments_pushable &= value->is_pushable(target.source);
     value->is_pushable(target.source) ? need_other_sources(value) : needed_values.push_back(value);
   }
   std::ranges::for_each(output_.values, need_other_sources);
 
-  OperationDraft* read = from_.find_single_read();
+  TableOperationBuilder* read = from_.find_single_read();
   bool is_pushed_down = read != nullptr && are_assignments_pushable;
   if (read != nullptr && !read->result.access.is_in_one_partition()) {
-    auto assignments = find_range_assignments(draft, read->result.access);
+    auto assignments = find_range_assignments(builder, read->result.access);
     is_pushed_down = false;
     if (assignments && state_.policy == AccessPolicy::kRangeWrite) {
-      draft.assignments = *std::move(assignments);
+      builder.assignments = *std::move(assignments);
       is_pushed_down = true;
     } else if (assignments) {
       state_.range_write_targets.push_back(state_.plan.tables.size() - 1);
     }
   }
   if (is_pushed_down) {
-    draft.result.access = std::move(read->result.access);
-    draft.result.variable_offset = read->result.variable_offset;
-    draft.filter = std::move(read->filter);
-    return finish_write(std::move(draft));
+    builder.result.access = std::move(read->result.access);
+    builder.result.variable_offset = read->result.variable_offset;
+    builder.filter = std::move(read->filter);
+    return finish_write(std::move(builder));
   }
-  draft.result.access.kind = KeyKind::kPrimary;
+  builder.result.access.kind = KeyKind::kPrimary;
   for (const std::uint16_t column_index : target.get_definition().key_columns) {
     needed_values.push_back(target.reference_column(column_index));
-    draft.result.access.key_columns.push_back({column_index, {needed_values.back()}});
+    builder.result.access.key_columns.push_back({column_index, {needed_values.back()}});
   }
   from_.build_sources(std::move(needed_values), query_);
-  finish_write(std::move(draft));
+  finish_write(std::move(builder));
 }
 
 std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
-    const std::vector<ParseNode>& targets, OperationDraft& draft) {
-  const SqlTable& table = *draft.result.target.table;
+    const std::vector<ParseNode>& targets, TableOperationBuilder& builder) {
+  const SqlTable& table = *builder.result.target.table;
   std::vector<ColumnAssignment> assignments;
   std::set<std::uint16_t> unique_columns;
   for (const std::string& name : get_target_names(targets)) {
@@ -331,9 +332,9 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
                            : translator_.convert_for_column(translator_.translate_node(node),
                                                             table.columns[column_index])});
   }
-  draft.result.updated_unique_columns.assign(unique_columns.begin(), unique_columns.end());
-  draft.result.adds_unique_entries |= !unique_columns.empty();
-  triggers_.change_assignments(draft.result.target, assignments);
+  builder.result.updated_unique_columns.assign(unique_columns.begin(), unique_columns.end());
+  builder.result.adds_unique_entries |= !unique_columns.empty();
+  triggers_.change_assignments(builder.result.target, assignments);
   return assignments;
 }
 
@@ -364,14 +365,14 @@ void QueryPlanner::check_generated_column(const SqlTable& table, std::uint16_t c
   }
 }
 
-void QueryPlanner::add_foreign_key_triggers(OperationDraft& draft) {
-  const TableReference& target = draft.result.target;
+void QueryPlanner::add_foreign_key_triggers(TableOperationBuilder& builder) {
+  const TableReference& target = builder.result.target;
   const bool is_delete = query_.kind == StatementKind::kDelete;
   for (const auto& [routine, columns, array_routine] :
        is_delete ? list_delete_triggers(*target.table, state_.schema)
                  : list_insert_triggers(*target.table, state_.schema)) {
     if (query_.kind == StatementKind::kUpdate &&
-        std::ranges::find_first_of(columns, draft.assignments, {}, {},
+        std::ranges::find_first_of(columns, builder.assignments, {}, {},
                                    &ColumnAssignment::column_index) == columns.end()) {
       continue;
     }
@@ -379,7 +380,7 @@ void QueryPlanner::add_foreign_key_triggers(OperationDraft& draft) {
     for (const std::uint16_t index : columns) {
       // The row also holds the old values that a join has read.
       const std::size_t row_index = scope_.allocate_entries(1);
-      draft.add_result(target.reference_column(index), row_index);
+      builder.add_result(target.reference_column(index), row_index);
       arguments.push_back(
           make_column(kVariableSource, row_index, target.table->columns[index].type));
     }
@@ -397,14 +398,14 @@ void QueryPlanner::add_foreign_key_triggers(OperationDraft& draft) {
   }
 }
 
-void QueryPlanner::add_gateway_checks(OperationDraft& draft) {
-  const TableReference& target = draft.result.target;
+void QueryPlanner::add_gateway_checks(TableOperationBuilder& builder) {
+  const TableReference& target = builder.result.target;
   const bool is_insert = query_.kind == StatementKind::kInsert;
   const auto translate_check = [&](const StoredCheck& check, bool is_proposed_row) {
     NamedValues columns;
     for (const std::uint16_t index : target.table->visible_columns) {
       columns.push_back({target.table->columns[index].name, is_proposed_row
-                                                                ? draft.reference_variable(index)
+                                                                ? builder.reference_variable(index)
                                                                 : target.reference_value(index)});
     }
     NameScope scope;
@@ -412,48 +413,48 @@ void QueryPlanner::add_gateway_checks(OperationDraft& draft) {
     return translator_.translate_stored_text(check.text, scope);
   };
   const auto is_assigned = [&](const ExpressionPointer& column) {
-    return std::ranges::count(is_insert ? draft.conflict_assignments : draft.assignments,
+    return std::ranges::count(is_insert ? builder.conflict_assignments : builder.assignments,
                               column->index - target.offset, &ColumnAssignment::column_index) > 0;
   };
   for (const StoredCheck& check : target.table->stored_checks) {
     if (is_insert) {
-      draft.result.proposed_row_checks.push_back({check.name, translate_check(check, true)});
+      builder.result.proposed_row_checks.push_back({check.name, translate_check(check, true)});
     }
     const ExpressionPointer condition = translate_check(check, false);
     ExpressionList columns;
     collect_columns(condition, columns);
     if (std::ranges::any_of(columns, is_assigned)) {
-      draft.fetch_columns({condition});
-      draft.result.time_zone_checks.push_back({check.name, condition});
+      builder.fetch_columns({condition});
+      builder.result.time_zone_checks.push_back({check.name, condition});
     }
   }
 }
 
-void QueryPlanner::finish_write(OperationDraft draft) {
+void QueryPlanner::finish_write(TableOperationBuilder builder) {
   state_.require_grant(query_.kind == StatementKind::kInsert   ? Privilege::kInsert
                        : query_.kind == StatementKind::kUpdate ? Privilege::kUpdate
                                                                : Privilege::kDelete,
-                       draft.result.target);
+                       builder.result.target);
   if (query_.returns_rows) {
-    state_.require_grant(Privilege::kSelect, draft.result.target);
+    state_.require_grant(Privilege::kSelect, builder.result.target);
   }
-  add_foreign_key_triggers(draft);
-  triggers_.add_calls(draft, query_);
-  add_gateway_checks(draft);
+  add_foreign_key_triggers(builder);
+  triggers_.add_calls(builder, query_);
+  add_gateway_checks(builder);
   // The cluster skips the checks that depend on the time zone if the gateway has any.
-  const bool checks_in_gateway = !state_.context.assumes_utc || draft.result.has_gateway_checks();
-  push_down_output(draft);
-  draft.fetch_columns(output_.values);
-  const TableReference& target = draft.result.target;
+  const bool checks_in_gateway = !state_.context.assumes_utc || builder.result.has_gateway_checks();
+  push_down_output(builder);
+  builder.fetch_columns(output_.values);
+  const TableReference& target = builder.result.target;
   for (const CheckSchema& check : target.table->get_schema().checks) {
     if (checks_in_gateway && query_.kind != StatementKind::kDelete &&
         depends_on_time_zone(check.condition)) {
       const ExpressionPointer condition = target.import_condition(check.condition, target.offset);
-      draft.fetch_columns({condition});
-      draft.result.time_zone_checks.push_back({check.name, condition});
+      builder.fetch_columns({condition});
+      builder.result.time_zone_checks.push_back({check.name, condition});
     }
   }
-  query_.write = std::move(draft).build_operation();
+  query_.write = std::move(builder).build_operation();
 }
 
 }  // namespace tessdb::gateway

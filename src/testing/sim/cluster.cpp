@@ -120,7 +120,7 @@ void Cluster::start_process(NodeId node) {
   const double clock_rate =
       1 + options_.max_clock_error * simulation_.get_random().draw_between(-100, 100) / 100;
   spdlog::info("start node {} with clock rate {}", node, clock_rate);
-  simulation_.start_process(node, list_lanes(simulation_.get_config(), node), create_actor,
+  simulation_.start_process(node, list_actor_indexes(simulation_.get_config(), node), create_actor,
                             clock_rate);
 }
 

@@ -22,7 +22,7 @@ ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation)
     if ((get_family(event.frame.type) == MessageFamily::kLocal ||
          event.frame.type == AdminRequest::kType || event.frame.type == ChosenView::kType ||
          event.frame.type == ViewDelta::kType) &&
-        event.receiver.lane <= kFirstWorkerLane) {
+        event.receiver.actor_index <= kFirstWorkerActor) {
       observe_frame(event);
     } else if (const auto epochs = event.decode_as<EpochNotification>()) {
       // The epoch before the first one of a generation is empty.

@@ -56,7 +56,7 @@ bool FaultInjector::stall_voter_stores(NodeId target) {
   for (const NodeId node : cluster_.list_processes()) {
     if (simulation_.is_running(node) && random_.draw_bool(probability)) {
       spdlog::info("stall the voter store of node {} for {} ms", node, duration / 1ms);
-      simulation_.pause_thread({node, kVoterStoreLane}, duration);
+      simulation_.pause_thread({node, kVoterStoreActor}, duration);
     }
   }
   simulation_.pause_process(target, random_.draw_duration({40ms, duration}));

@@ -111,7 +111,7 @@ bool FaultInjector::duplicate_prepares(NodeId /*target*/) {
 }
 
 void FaultInjector::schedule_duplicate_prepare(const FrameEvent& event) {
-  const std::optional<StepRequest> step = event.decode_as<StepRequest>();
+  const std::optional<ParticipantRequest> step = event.decode_as<ParticipantRequest>();
   if (!step || !takes_locks(step->kind) || !simulation_.is_running(event.sender.node) ||
       random_.draw_bool()) {
     return;
@@ -127,7 +127,7 @@ void FaultInjector::schedule_duplicate_prepare(const FrameEvent& event) {
             simulation_.get_incarnation(sender.node) == incarnation &&
             simulation_.get_incarnation(receiver.node) == receiver_incarnation &&
             !network_.is_blocked(sender.node, receiver.node)) {
-          simulation_.inject_message(sender, receiver, decode<StepRequest>(payload).value());
+          simulation_.inject_message(sender, receiver, decode<ParticipantRequest>(payload).value());
         }
       });
 }

@@ -49,7 +49,8 @@ void FaultInjector::stop_processes(NodeId target, bool cuts_power) {
 
 void FaultInjector::disable_node(NodeId node) {
   constexpr Duration kIndefinitely = 1h;
-  const Endpoint thread{node, random_.draw_element(list_lanes(simulation_.get_config(), node))};
+  const Endpoint thread{node,
+                        random_.draw_element(list_actor_indexes(simulation_.get_config(), node))};
   const std::map<std::string, std::function<void()>> actions = {
       {"crash", [&] { simulation_.crash_process(node); }},
       {"cut the power of", [&] { simulation_.cut_power(node); }},
@@ -132,7 +133,8 @@ bool FaultInjector::pause_processes(NodeId target) {
 }
 
 bool FaultInjector::pause_thread(NodeId target) {
-  const Endpoint thread{target, random_.draw_element(list_lanes(simulation_.get_config(), target))};
+  const Endpoint thread{target,
+                        random_.draw_element(list_actor_indexes(simulation_.get_config(), target))};
   const Duration duration = draw_fault_duration();
   spdlog::info("pause {} for {} ms", format_endpoint(thread), duration / 1ms);
   simulation_.pause_thread(thread, duration);

@@ -7,7 +7,7 @@
 namespace tessdb::sim {
 namespace {
 
-constexpr Lane kFirstRemoteClientLane = 1U << 30;
+constexpr ActorIndex kFirstRemoteClientActor = 1U << 30;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ SiteAdapter::SiteAdapter(Simulation& simulation, const ActorContext& context,
       context_{config,
                {{static_cast<std::uint16_t>(context.self.node.value -
                                             (is_client_ ? 0 : first_host.value))},
-                context.self.lane},
+                context.self.actor_index},
                context.incarnation,
                context.random_seed,
                *this,
@@ -39,8 +39,9 @@ void SiteAdapter::set_address(NodeId node, const std::string& host, std::uint16_
 }
 
 std::optional<Endpoint> SiteAdapter::find_host_endpoint(Endpoint receiver) const {
-  if (receiver.is_client() && receiver.lane >= kFirstRemoteClientLane) {
-    const auto& [host, incarnation] = remote_clients_.at(receiver.lane - kFirstRemoteClientLane);
+  if (receiver.is_client() && receiver.actor_index >= kFirstRemoteClientActor) {
+    const auto& [host, incarnation] =
+        remote_clients_.at(receiver.actor_index - kFirstRemoteClientActor);
     return simulation_.is_running(host.node) &&
                    simulation_.get_incarnation(host.node) == incarnation
                ? std::optional(host)
@@ -93,8 +94,8 @@ void SiteAdapter::handle_message(const Message& message, TimePoint now) {
     const auto known = std::ranges::find_if(remote_clients_, [&](const RemoteClient& client) {
       return client.host == message.sender && client.incarnation == message.incarnation;
     });
-    adapted.sender = {kClientNodeId,
-                      kFirstRemoteClientLane + static_cast<Lane>(known - remote_clients_.begin())};
+    adapted.sender = {kClientNodeId, kFirstRemoteClientActor +
+                                         static_cast<ActorIndex>(known - remote_clients_.begin())};
     adapted.role = Role::kAdmin;
     if (known == remote_clients_.end()) {
       remote_clients_.push_back({message.sender, message.incarnation});

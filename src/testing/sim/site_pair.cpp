@@ -94,9 +94,9 @@ void SitePair::start_process(NodeId host) {
   spdlog::info("start host {}", host);
   const std::size_t site = host.value / kHostsPerSite;
   const NodeId node{static_cast<std::uint16_t>(host.value % kHostsPerSite)};
-  const auto create_lane = [&](const ActorContext& host_context, FileSystem& files) {
+  const auto create_actor_at = [&](const ActorContext& host_context, FileSystem& files) {
     const auto create = [&](const ActorContext& context) -> std::unique_ptr<Actor> {
-      if (context.self.lane != kControlLane) {
+      if (context.self.actor_index != kControlActor) {
         return create_actor(context, files);
       }
       Result<StandbyFiles> standby_files = prepare_standby_files(files);
@@ -106,7 +106,7 @@ void SitePair::start_process(NodeId host) {
     return std::make_unique<SiteAdapter>(simulation_, host_context, configs_[site],
                                          get_site_host(site, kArbitratorId), create);
   };
-  simulation_.start_process(host, list_lanes(configs_[site], node), create_lane);
+  simulation_.start_process(host, list_actor_indexes(configs_[site], node), create_actor_at);
 }
 
 void SitePair::start_site(std::size_t site) {

@@ -73,7 +73,7 @@ void trace_frame(const FrameEvent& event) {
       StreamProbe, StreamAck, LinkProbe, FetchRequest, FetchResponse, BackfillRequest,
       BackfillResponse, Heartbeat, ChosenView, ProvisionalView, WatermarkConfirmation, VoteRequest,
       ViewVote, WorkerHeartbeat, WorkerSuspicions, WorkerFence, EpochAnnouncement, EpochReport,
-      StepRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest, Handoff,
+      ParticipantRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest, Handoff,
       CommitStatusRequest, CommitStatusReply, DiscardNotice>(event);
   spdlog::trace("<- {} {}", format_endpoint(event.sender), text);
 }

@@ -93,7 +93,7 @@ void WitnessedLogCheck::observe_witness_files(const FrameEvent& event, Member pr
   } else if (const auto evicted = event.decode_as<WitnessPieceEvicted>()) {
     logs_[evicted->partition].has_overflowed = true;
   } else if (const auto stored = event.decode_as<StoredWitnessLog>();
-             stored && event.receiver.lane == kFirstWorkerLane) {
+             stored && event.receiver.actor_index == kFirstWorkerActor) {
     auto& pieces = logs_[stored->partition].pieces;
     std::erase_if(pieces, [&](const auto& entry) {
       return entry.first.first.node == process.node && entry.first.first != process;

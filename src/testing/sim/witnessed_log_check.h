@@ -12,7 +12,7 @@ namespace tessdb::sim {
 // Checks at each watermark that the synced witness files still lead from the disk of every absent
 // replica to the close record of that epoch. That applies once they have done so, and from the
 // start if the replica's disk was current when it left. It derives the contents of the disks from
-// the messages of the disk lanes, and assumes that no disk has lost data.
+// the messages of the disk actors, and assumes that no disk has lost data.
 //
 // A gap may last as long as a backfill sends requests. It is excused until it closes if it may stem
 // from a process that has failed meanwhile, a slow or bad witness disk, a size limit, or a time

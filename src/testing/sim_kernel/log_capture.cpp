@@ -36,15 +36,15 @@ std::string format_endpoint(Endpoint endpoint) {
   if (endpoint.node >= kFirstClientHost) {
     return fmt::format("client{}", endpoint.node.value - kFirstClientHost.value);
   }
-  if (endpoint.lane == kControlLane) {
+  if (endpoint.actor_index == kControlActor) {
     return fmt::format("n{}.control", endpoint.node);
   }
-  if (is_multiplexer_lane(endpoint.lane)) {
+  if (is_multiplexer_actor(endpoint.actor_index)) {
     return fmt::format("n{}.multiplexer", endpoint.node);
   }
-  return endpoint.lane < kFirstDiskLane
-             ? fmt::format("n{}.w{}", endpoint.node, endpoint.lane - kFirstWorkerLane)
-             : fmt::format("n{}.disk{}", endpoint.node, endpoint.lane - kFirstDiskLane);
+  return endpoint.actor_index < kFirstDiskActor
+             ? fmt::format("n{}.w{}", endpoint.node, endpoint.actor_index - kFirstWorkerActor)
+             : fmt::format("n{}.disk{}", endpoint.node, endpoint.actor_index - kFirstDiskActor);
 }
 
 LogCapture::LogCapture(const Simulation& simulation, spdlog::level::level_enum level)

@@ -13,8 +13,8 @@ constexpr DurationRange kRetransmissionDelay{5ms, 400ms};
 FrameAction intercept_frame(const Network::Interceptor& interceptor, FrameEvent event) {
   FrameAction action = interceptor(event);
   if (const std::optional<ChannelSegment> segment = event.decode_as<ChannelSegment>()) {
-    event.sender.lane = segment->header.source_lane;
-    event.receiver.lane = segment->header.target_lane;
+    event.sender.actor_index = segment->header.source_actor_index;
+    event.receiver.actor_index = segment->header.target_actor_index;
     ByteView remainder = segment->bytes.bytes;
     for (std::optional<Frame> frame;
          action == FrameAction::kDeliver && (frame = consume_frame(remainder));) {
@@ -289,9 +289,9 @@ std::optional<LinkFailure> Network::establish_connection(Socket& socket) {
       return LinkFailure::kClosed;
     }
   } else {
-    TESSDB_CHECK(socket.peer_host.lane < kFirstDiskLane,
-                 "node {} sent a frame to disk lane {} of node {}", sender.node,
-                 socket.peer_host.lane, socket.peer_host.node);
+    TESSDB_CHECK(socket.peer_host.actor_index < kFirstDiskActor,
+                 "node {} sent a frame to disk actor {} of node {}", sender.node,
+                 socket.peer_host.actor_index, socket.peer_host.node);
   }
   const ClusterId cluster_id = socket.owner->get_cluster_id();
   if (cluster_id.value != 0 && acceptor.get_cluster_id().value != 0 &&

@@ -51,7 +51,7 @@ struct NetworkConditions {
   SiteLink site_link;
 };
 
-// A frame with the hosts and lanes of both ends; a client appears with its host.
+// A frame with the hosts and actor indexes of both ends; a client appears with its host.
 struct FrameEvent {
   Endpoint sender;
   Endpoint receiver;
@@ -180,7 +180,7 @@ class Network {
   boost::unordered_flat_map<SocketKey, Socket*> sending_sockets_;
   std::map<SocketKey, std::uint32_t> lost_packet_counts_;
   std::map<NodeId, TimePoint> host_transmission_end_times_;
-  Lane next_connection_number_ = 1;
+  ActorIndex next_connection_number_ = 1;
   std::int64_t remote_packet_count_ = 0;
 };
 

@@ -22,12 +22,13 @@ struct Simulation::Process final : ProcessControl {
     });
   }
 
-  [[nodiscard]] std::optional<ThreadProgress> get_thread_progress(Lane lane) const override {
-    return threads.contains(lane) ? threads.at(lane).get_progress() : std::nullopt;
+  [[nodiscard]] std::optional<ThreadProgress> get_thread_progress(
+      ActorIndex actor_index) const override {
+    return threads.contains(actor_index) ? threads.at(actor_index).get_progress() : std::nullopt;
   }
 
   void add_metrics(MetricTotals& totals, bool includes_gauges) {
-    for (auto& [lane, thread] : threads) {
+    for (auto& [actor_index, thread] : threads) {
       thread.get_metrics().visit_metrics(
           [&](const std::string& name, const MetricRegistry::Entry& entry) {
             if (includes_gauges || entry.kind == MetricKind::kCounter) {
@@ -38,7 +39,7 @@ struct Simulation::Process final : ProcessControl {
   }
 
   void destroy_actors() {
-    for (auto& [lane, thread] : threads) {
+    for (auto& [actor_index, thread] : threads) {
       thread.destroy_actor();
     }
   }
@@ -49,7 +50,7 @@ struct Simulation::Process final : ProcessControl {
   bool has_ended = false;
   std::unique_ptr<FileSystem> file_system;
   std::list<ActorContext> contexts;
-  std::map<Lane, Thread> threads;
+  std::map<ActorIndex, Thread> threads;
 };
 
 Simulation::Simulation(ClusterConfig config, std::uint64_t seed)
@@ -91,7 +92,7 @@ Disk& Simulation::get_disk(NodeId host) {
   return disks_.at(host);
 }
 
-void Simulation::start_process(NodeId host, const std::vector<Lane>& lanes,
+void Simulation::start_process(NodeId host, const std::vector<ActorIndex>& actor_indexes,
                                const ActorFactory& factory, double clock_rate) {
   TESSDB_CHECK(!is_running(host), "host {} already runs a process", host);
   Thread* const calling_thread = std::exchange(environment_.running_thread, nullptr);
@@ -104,18 +105,19 @@ void Simulation::start_process(NodeId host, const std::vector<Lane>& lanes,
     get_disk(host).get_shared_memory().set_image({});
   }
   process.file_system = get_disk(host).mount();
-  const auto add_thread = [&](Lane lane) -> Thread& {
-    return process.threads.try_emplace(lane, environment_, process.state, Endpoint{host, lane})
+  const auto add_thread = [&](ActorIndex actor_index) -> Thread& {
+    return process.threads
+        .try_emplace(actor_index, environment_, process.state, Endpoint{host, actor_index})
         .first->second;
   };
   const bool is_client = host >= kFirstClientHost;
   const bool has_multiplexer = has_multiplexers(get_config().topology, host);
-  for (const Lane lane : lanes) {
-    const Endpoint endpoint{host, lane};
-    Thread& thread = add_thread(lane);
+  for (const ActorIndex actor_index : actor_indexes) {
+    const Endpoint endpoint{host, actor_index};
+    Thread& thread = add_thread(actor_index);
     if (is_client) {
       thread.enable_channels({{kClientNodeId}, 0, 0, get_config().network});
-    } else if (has_multiplexer && is_worker_lane(lane)) {
+    } else if (has_multiplexer && is_worker_actor(actor_index)) {
       thread.enable_channels({endpoint, 1,
                               static_cast<std::uint32_t>(process.state.incarnation.value),
                               get_config().network});
@@ -126,7 +128,7 @@ void Simulation::start_process(NodeId host, const std::vector<Lane>& lanes,
     thread.start_actor(factory(process.contexts.back(), *process.file_system));
   }
   if (has_multiplexer) {
-    Thread& thread = add_thread(kFirstMultiplexerLane);
+    Thread& thread = add_thread(kFirstMultiplexerActor);
     thread.start_actor(
         std::make_unique<Multiplexer>(thread, host, get_config().topology.get_worker_count(host)));
   }
@@ -135,7 +137,7 @@ void Simulation::start_process(NodeId host, const std::vector<Lane>& lanes,
 
 Endpoint Simulation::start_client(const ActorFactory& factory) {
   const NodeId host{next_client_host_.value++};
-  start_process(host, {kControlLane}, factory);
+  start_process(host, {kControlActor}, factory);
   return get_control_endpoint(host);
 }
 
@@ -149,7 +151,7 @@ void Simulation::cut_power(NodeId host) {
 
 void Simulation::pause_process(NodeId host, Duration duration, PauseKind kind) {
   if (is_running(host)) {
-    for (auto& [lane, thread] : running_processes_.at(host)->threads) {
+    for (auto& [actor_index, thread] : running_processes_.at(host)->threads) {
       thread.pause_until(get_time() + duration, kind);
     }
   }
@@ -192,7 +194,7 @@ MetricTotals Simulation::sum_metrics(NodeId host) const {
 }
 
 Thread& Simulation::get_thread(Endpoint endpoint) const {
-  return running_processes_.at(endpoint.node)->threads.at(endpoint.lane);
+  return running_processes_.at(endpoint.node)->threads.at(endpoint.actor_index);
 }
 
 void Simulation::inject_frames(Endpoint sender, Endpoint receiver, ByteView frames) {
@@ -210,7 +212,7 @@ void Simulation::stop_process(NodeId host, bool flushes_frames) {
   process.has_ended = true;
   process.add_metrics(ended_process_counters_, /*includes_gauges=*/false);
   get_disk(host).unmount();
-  for (auto& [lane, thread] : process.threads) {
+  for (auto& [actor_index, thread] : process.threads) {
     thread.stop_actor(flushes_frames);
   }
   // One of the actors may be on the call stack.

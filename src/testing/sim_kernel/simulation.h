@@ -38,11 +38,11 @@ class Simulation {
   Random& get_random() { return random_; }
   Disk& get_disk(NodeId host);
 
-  // Starts a new incarnation with one actor for each of `lanes`, and a multiplexer if it has
-  // several workers. Its clock has a random offset and runs `clock_rate` times as fast as simulated
-  // time. Precondition: `host` runs no process.
-  void start_process(NodeId host, const std::vector<Lane>& lanes, const ActorFactory& factory,
-                     double clock_rate = 1);
+  // Starts a new incarnation with one actor for each of `actor_indexes`, and a multiplexer if it
+  // has several workers. Its clock has a random offset and runs `clock_rate` times as fast as
+  // simulated time. Precondition: `host` runs no process.
+  void start_process(NodeId host, const std::vector<ActorIndex>& actor_indexes,
+                     const ActorFactory& factory, double clock_rate = 1);
   // Starts one actor on a new host and returns its endpoint. Nodes see a client with Role::kAdmin.
   Endpoint start_client(const ActorFactory& factory);
   // SIGKILL: connections close, new ones are refused, and the page cache survives.

@@ -10,16 +10,16 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Endpoint kSender{NodeId{1}, kControlLane};
-constexpr Endpoint kReceiver{NodeId{2}, kControlLane};
-constexpr Endpoint kDiskThread{NodeId{1}, kFirstDiskLane};
+constexpr Endpoint kSender{NodeId{1}, kControlActor};
+constexpr Endpoint kReceiver{NodeId{2}, kControlActor};
+constexpr Endpoint kDiskThread{NodeId{1}, kFirstDiskActor};
 
 struct Number {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 0);
   int value = 0;
 };
 
-// Records its input. Echoes to clients; on a disk lane, echoes after writing and syncing a file.
+// Records its input. Echoes to clients; as a disk actor, echoes after writing and syncing a file.
 struct RecordingActor final : Actor {
   RecordingActor(Transport& actor_transport, FileSystem& actor_file_system)
       : transport(actor_transport), file_system(actor_file_system) {}
@@ -27,7 +27,7 @@ struct RecordingActor final : Actor {
   void handle_message(const Message& message, TimePoint) override {
     const Number number = decode<Number>(message.payload).value();
     values.push_back(number.value);
-    if (message.sender.is_client() || (is_on_disk_lane && write_file(number.value))) {
+    if (message.sender.is_client() || (is_on_disk_actor && write_file(number.value))) {
       transport.send(message.sender, number);
     }
   }
@@ -46,7 +46,7 @@ struct RecordingActor final : Actor {
 
   Transport& transport;
   FileSystem& file_system;
-  bool is_on_disk_lane = false;
+  bool is_on_disk_actor = false;
   std::vector<int> values;
   std::vector<LinkFailure> failures;
   TimePoint last_poll_time;
@@ -54,15 +54,16 @@ struct RecordingActor final : Actor {
 
 std::unique_ptr<Actor> create_recording_actor(const ActorContext& context, FileSystem& files) {
   auto actor = std::make_unique<RecordingActor>(context.transport, files);
-  actor->is_on_disk_lane = context.self.lane >= kFirstDiskLane;
+  actor->is_on_disk_actor = context.self.actor_index >= kFirstDiskActor;
   return actor;
 }
 
 class SimulationTest : public testing::Test {
  protected:
   SimulationTest() {
-    simulation_.start_process(kSender.node, {kControlLane, kFirstDiskLane}, create_recording_actor);
-    simulation_.start_process(kReceiver.node, {kControlLane}, create_recording_actor, 1.5);
+    simulation_.start_process(kSender.node, {kControlActor, kFirstDiskActor},
+                              create_recording_actor);
+    simulation_.start_process(kReceiver.node, {kControlActor}, create_recording_actor, 1.5);
   }
 
   RecordingActor& get_actor(Endpoint endpoint) {

@@ -41,7 +41,7 @@ Thread::Thread(ThreadEnvironment& environment, const ProcessState& process, Endp
 void Thread::start_actor(std::unique_ptr<Actor> actor) {
   actor_ = std::move(actor);
   environment_.network.attach_owner(*this);
-  if (endpoint_.lane >= kFirstDiskLane) {
+  if (endpoint_.actor_index >= kFirstDiskActor) {
     fiber_ =
         boost::context::fiber(std::allocator_arg, boost::context::fixedsize_stack(kFiberStackBytes),
                               [this](boost::context::fiber&& caller) {
@@ -108,7 +108,8 @@ void Thread::wake_up() {
 }
 
 void Thread::block_until(TimePoint time) {
-  TESSDB_CHECK(endpoint_.lane >= kFirstDiskLane, "lane {} made a blocking call", endpoint_.lane);
+  TESSDB_CHECK(endpoint_.actor_index >= kFirstDiskActor, "actor {} made a blocking call",
+               endpoint_.actor_index);
   blocked_until_ = time;
   schedule_run(time);
   scheduler_fiber_ = std::move(scheduler_fiber_).resume();
@@ -144,7 +145,8 @@ void Thread::close_link(Endpoint peer) {
 // A shared connection stays while it is making progress, as in a server.
 bool Thread::reset_link(Endpoint peer) {
   const Network& network = environment_.network;
-  return (!is_multiplexer_lane(peer.lane) || network.is_blocked(endpoint_.node, peer.node) ||
+  return (!is_multiplexer_actor(peer.actor_index) ||
+          network.is_blocked(endpoint_.node, peer.node) ||
           network.is_blocked(peer.node, endpoint_.node)) &&
          Transport::reset_link(peer);
 }
@@ -185,7 +187,7 @@ void Thread::run_if_due() {
 
 Duration Thread::select_events() {
   const auto entry = environment_.service_times.find(endpoint_.node);
-  const bool is_worker = is_worker_lane(endpoint_.lane);
+  const bool is_worker = is_worker_actor(endpoint_.actor_index);
   const ServiceTime service_time =
       is_worker && entry != environment_.service_times.end() ? entry->second : ServiceTime();
   std::size_t client_bytes = 0;
@@ -228,7 +230,7 @@ void Thread::run_iteration() {
     schedule_run(blocked_until_);
     return;
   }
-  const bool is_charged = environment_.charges_cpu_time && endpoint_.lane < kFirstDiskLane;
+  const bool is_charged = environment_.charges_cpu_time && endpoint_.actor_index < kFirstDiskActor;
   const Duration initial_cpu_time = is_charged ? read_cpu_time() : Duration();
   for (const SocketEvent& event : current_events_) {
     handle_event(event);
@@ -267,7 +269,7 @@ void Thread::handle_event(const SocketEvent& event) {
     get_receiver().handle_link_failure(event.peer, *event.failure, "simulated link failure", now);
   }
   const bool is_client = event.peer.is_client();
-  if (!channels_ || !is_multiplexer_lane(event.peer_host.lane)) {
+  if (!channels_ || !is_multiplexer_actor(event.peer_host.actor_index)) {
     sending_host_ = event.peer_host;
   }
   for (ByteView remainder = event.frames; !remainder.empty() && !is_stopped_;) {

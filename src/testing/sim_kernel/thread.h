@@ -54,7 +54,7 @@ struct ProcessState {
   double clock_rate = 1;
 };
 
-// The event loop and transport of one actor. A disk lane runs on a fiber, so that other threads
+// The event loop and transport of one actor. A disk actor runs on a fiber, so that other threads
 // run, and faults occur, while it is blocked in a file system call.
 class Thread final : public Transport, public SocketOwner, private Actor {
  public:
@@ -77,7 +77,7 @@ class Thread final : public Transport, public SocketOwner, private Actor {
   void pause_until(TimePoint time, PauseKind kind = PauseKind::kStopped);
   // Schedules an iteration of the event loop.
   void wake_up();
-  // Precondition: called by this thread's actor, on a disk lane.
+  // Precondition: called by this thread's actor, which is a disk actor.
   void block_until(TimePoint time);
 
   [[nodiscard]] Actor& get_actor() const { return *actor_; }

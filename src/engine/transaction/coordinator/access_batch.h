@@ -24,7 +24,7 @@ class AccessBatch {
     std::ranges::copy_if(accesses, std::back_inserter(accesses_), is_included);
     return list_parts();
   }
-  // Returns the StepRequest::accesses of `part`, valid until the next call.
+  // Returns the ParticipantRequest::accesses of `part`, valid until the next call.
   ByteView encode_accesses(const Part& part);
 
  private:

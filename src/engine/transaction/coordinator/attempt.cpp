@@ -34,7 +34,7 @@ void Attempt::add_pending_vote() {
   send_time_ = environment_.now;
 }
 
-void Attempt::send_step(StepRequest request) {
+void Attempt::send_step(ParticipantRequest request) {
   request.id = {id_, static_cast<std::uint32_t>(steps_.size())};
   request.coordinator = environment_.context.self;
   Step step{request.partition, request.kind, environment_.get_primary_endpoint(request.partition),

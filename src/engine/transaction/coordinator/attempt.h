@@ -39,7 +39,7 @@ class Attempt {
   void clear();
 
   // Fills in the step's ID and coordinator, and sends it to the primary of its partition.
-  void send_step(StepRequest request);
+  void send_step(ParticipantRequest request);
   // Adds a kPrepare step that the initiator of a handoff has sent.
   void expect_vote(const SentStep& step);
   // Makes the attempt wait for the second votes of its last `step_count` steps, of which each kRead

@@ -56,7 +56,7 @@ bool DependentRead::takes_locks() const {
          (get_request_class() <= RequestClass::kSmall ? kMaxFailedValidationCount : 1);
 }
 
-void DependentRead::extend_step(StepRequest& step) {
+void DependentRead::extend_step(ParticipantRequest& step) {
   if (sends_committed_versions_) {
     step.committed_version = CommittedVersions::get_version(*start_versions_, step.partition);
   }
@@ -138,7 +138,7 @@ void DependentRead::send_validations() {
     }
   }
   for (const auto& [partition, read_set] : read_sets) {
-    StepRequest step = build_step(partition, StepKind::kValidate, read_sets.size());
+    ParticipantRequest step = build_step(partition, StepKind::kValidate, read_sets.size());
     step.read_set = read_set.get_view();
     get_attempt().send_step(step);
   }

@@ -19,7 +19,7 @@ class DependentRead final : public DependentTransaction {
  private:
   bool begin_attempt() override;
   bool run_stage() override;
-  void extend_step(StepRequest& step) override;
+  void extend_step(ParticipantRequest& step) override;
   [[nodiscard]] bool is_write() const override { return false; }
 
   [[nodiscard]] bool takes_locks() const;

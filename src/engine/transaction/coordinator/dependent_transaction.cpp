@@ -209,7 +209,7 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
     return std::nullopt;
   }
   for (const AccessBatch::Part& part : parts) {
-    StepRequest step = build_step(part.partition, kind, parts.size());
+    ParticipantRequest step = build_step(part.partition, kind, parts.size());
     step.budget = compute_fetch_budget(parts.size());
     step.returns_read_set = false;
     step.confirms_read = confirms_read;

@@ -38,7 +38,7 @@ class DependentTransaction : public RunningTransaction {
   // Returns true if the transaction logs its outcome.
   [[nodiscard]] virtual bool is_write() const = 0;
   // Adds to a step of fetch_rows before it is sent.
-  virtual void extend_step(StepRequest& /*step*/) {}
+  virtual void extend_step(ParticipantRequest& /*step*/) {}
   // Returns true if it has ended the attempt.
   virtual bool handle_stale_hint();
 

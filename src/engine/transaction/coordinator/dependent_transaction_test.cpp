@@ -259,7 +259,7 @@ TEST_F(DependentTransactionTest, ReadValidatesTheEarlierLinksOfAChain) {
   const auto second = program.read("session", {first.get_column("account_id")});
   program.read("account", {second.get_column("account_id")}).returning_columns({"balance"});
   should_hold = [&](const SentFrame& frame) {
-    return frame.type == StepRequest::kType && frame.receiver == get_primary({2}).endpoint;
+    return frame.type == ParticipantRequest::kType && frame.receiver == get_primary({2}).endpoint;
   };
   const RequestId read = send_program(program);
   set_account(session_id, ids[3]);

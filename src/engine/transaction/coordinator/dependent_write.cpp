@@ -147,7 +147,7 @@ bool DependentWrite::continue_unlocked_run() {
   return !fits_one_round || fetch_rows(output.accesses, StepKind::kPrepare).has_value();
 }
 
-void DependentWrite::extend_step(StepRequest& step) {
+void DependentWrite::extend_step(ParticipantRequest& step) {
   if (!unreserved_log_bytes_.empty()) [[unlikely]] {
     if (const auto entry = unreserved_log_bytes_.extract(step.partition)) {
       step.reserved_log_bytes = entry.mapped();
@@ -184,7 +184,7 @@ bool DependentWrite::hand_off(PartitionId decider) {
       make_handoff_attempt(decider, environment_.get_term(decider), primary_.id,
                            {primary_.log.get_term(), primary_.state.get_last_position().lsn});
   PrepareRecord record{{attempt}, get_age(), collect_locks(work, true)};
-  evaluator.describe_footprint(work, true, record);
+  evaluator.describe_conflict_keys(work, true, record);
   // New prepares queue behind a waiting catalog change, which would otherwise starve.
   if (!primary_.state.get_prepare_table().empty() && primary_.waiters.has_waiters(kCatalogKey)) {
     wait_for_key(kCatalogKey);
@@ -256,7 +256,7 @@ void DependentWrite::send_handoff(const AttemptId& attempt,
     if (part.partition == primary_.id) {
       continue;
     }
-    StepRequest step = build_step(part.partition, StepKind::kPrepare, parts.size() + 1);
+    ParticipantRequest step = build_step(part.partition, StepKind::kPrepare, parts.size() + 1);
     step.id = {attempt, ++step_index};
     step.coordinator = decider;
     step.budget = compute_share(step.budget, parts.size());

@@ -33,7 +33,7 @@ class DependentWrite final : public DependentTransaction {
   bool begin_attempt() override;
   bool run_stage() override;
   [[nodiscard]] bool is_write() const override { return true; }
-  void extend_step(StepRequest& step) override;
+  void extend_step(ParticipantRequest& step) override;
 
   // Continues after an execution on unlocked rows. Returns true if votes are pending.
   bool choose_decider();

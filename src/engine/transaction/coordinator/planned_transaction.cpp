@@ -123,7 +123,7 @@ bool PlannedTransaction::send_next_operations() {
   std::size_t count = 0;
   for (std::size_t sent_bytes = 0;
        count < min_count || (count < max_count && sent_bytes < get_max_round_bytes()); ++count) {
-    StepRequest step = build_step(remaining[count], get_step_kind(), max_count);
+    ParticipantRequest step = build_step(remaining[count], get_step_kind(), max_count);
     step.budget = compute_participant_budget();
     plan_.describe_step(step);
     get_attempt().send_step(step);
@@ -216,7 +216,7 @@ bool PlannedTransaction::maintain_indexes() {
     return false;
   }
   for (const auto& [partition, changes] : routes->remote_changes) {
-    StepRequest step = build_step(partition, get_step_kind(), routes->remote_changes.size());
+    ParticipantRequest step = build_step(partition, get_step_kind(), routes->remote_changes.size());
     step.index_changes = changes.get_view();
     get_attempt().send_step(step);
   }

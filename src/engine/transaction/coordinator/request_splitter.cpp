@@ -53,7 +53,7 @@ RequestSplitter::RequestSplitter(const BoundProgram* program, ByteView encoded_p
   }
 }
 
-void RequestSplitter::describe_step(StepRequest& step) {
+void RequestSplitter::describe_step(ParticipantRequest& step) {
   const Part& part = parts_[step.partition];
   step.read_set = part.read_set.get_view();
   if (program_ == nullptr) {

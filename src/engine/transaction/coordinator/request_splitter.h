@@ -16,7 +16,7 @@ class RequestSplitter {
   RequestSplitter(const BoundProgram* program, ByteView encoded_program, ByteView read_set);
 
   // Fills in the part of step.partition, which is valid until the next call.
-  void describe_step(StepRequest& step);
+  void describe_step(ParticipantRequest& step);
 
  private:
   struct Part {

@@ -363,8 +363,8 @@ bool RunningTransaction::has_schema_version(SchemaVersion schema_version) const 
          !primary_.state.get_prepare_table().is_catalog_locked();
 }
 
-StepRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
-                                           std::size_t parallel_step_count) const {
+ParticipantRequest RunningTransaction::build_step(PartitionId partition, StepKind kind,
+                                                  std::size_t parallel_step_count) const {
   const LeaseClaim& lease = get_fields().flags.lease;
   const SliceOwner slice_owner = get_fields().flags.slice_owner;
   return {.partition = partition,
@@ -389,7 +389,7 @@ void RunningTransaction::send_lock_step(PartitionId partition, const LockList& l
                                .is_exclusive = lock.is_exclusive,
                                .read = {.table = kLockOnlyTableId, .key_hash = lock.key_hash}});
   }
-  StepRequest step = build_step(partition, kind, parallel_step_count);
+  ParticipantRequest step = build_step(partition, kind, parallel_step_count);
   step.returns_read_set = false;
   step.accesses = accesses.get_view();
   get_attempt().send_step(step);

@@ -119,8 +119,8 @@ class RunningTransaction {
            wait_unless_admitted(partition);
   }
   // `parallel_step_count` is the number of steps that are sent together with this one.
-  [[nodiscard]] StepRequest build_step(PartitionId partition, StepKind kind,
-                                       std::size_t parallel_step_count) const;
+  [[nodiscard]] ParticipantRequest build_step(PartitionId partition, StepKind kind,
+                                              std::size_t parallel_step_count) const;
   // Sends a step that only takes `locks`. Its vote adds FetchedRows without rows to the results.
   void send_lock_step(PartitionId partition, const LockList& locks, StepKind kind,
                       std::size_t parallel_step_count);

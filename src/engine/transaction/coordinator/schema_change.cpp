@@ -134,7 +134,7 @@ bool SchemaChange::run_stage() {
 void SchemaChange::send_next_prepares() {
   const std::size_t count = std::min(unsent_partitions_.size(), get_max_parallel_step_count());
   for (const PartitionId partition : std::span(unsent_partitions_).first(count)) {
-    StepRequest step = build_step(partition, StepKind::kPrepare, count);
+    ParticipantRequest step = build_step(partition, StepKind::kPrepare, count);
     step.schema_version = schema_version_.value();
     step.catalog_change = logged_change_;
     get_attempt().send_step(step);

@@ -108,7 +108,7 @@ TEST_F(SchemaChangeTest, ReferenceTableIsWrittenEverywhereAndReadLocally) {
   Program insert;
   insert.insert("tariff", {1}).set("price", 9);
   EXPECT_EQ(find_code(send_program(insert)), ErrorCode::kOk);
-  hold_messages<StepRequest>();
+  hold_messages<ParticipantRequest>();
   for (const std::int64_t id : ids) {
     Program charge;
     const auto tariff = charge.read("tariff", {1}).returning_columns({"price"});

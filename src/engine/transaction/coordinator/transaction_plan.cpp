@@ -60,7 +60,7 @@ void TransactionPlan::split_request() {
                                                 program_.encoded, request_.read_set);
 }
 
-void TransactionPlan::describe_step(StepRequest& step) const {
+void TransactionPlan::describe_step(ParticipantRequest& step) const {
   if (is_split()) [[unlikely]] {
     return splitter_->describe_step(step);
   }

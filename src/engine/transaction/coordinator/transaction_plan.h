@@ -39,7 +39,7 @@ class TransactionPlan {
   void split_request();
   [[nodiscard]] bool is_split() const { return splitter_ != nullptr; }
   // Fills in what step.partition evaluates. If is_split(), that is valid until the next call.
-  void describe_step(StepRequest& step) const;
+  void describe_step(ParticipantRequest& step) const;
 
  private:
   Status bind_program(const PrimaryPartition& home);

@@ -37,7 +37,7 @@ struct ScanTest : ::testing::Test, AccountCluster {
   // Holds the messages to `partition`, except for client requests and the steps of transactions.
   void delay_epoch_messages(PartitionId partition) {
     should_hold = [worker = get_primary(partition).endpoint](const SentFrame& frame) {
-      return frame.receiver == worker && frame.type != StepRequest::kType;
+      return frame.receiver == worker && frame.type != ParticipantRequest::kType;
     };
   }
 

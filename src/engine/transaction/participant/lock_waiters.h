@@ -29,7 +29,8 @@ struct LockWaiter {
   bool holds_locks = false;  // In any partition. Only then can waiting deadlock.
   bool changes_catalog = false;
   bool excludes_others = false;  // It keeps the key locked exclusively after it has run.
-  std::string step;  // A participant's encoded StepRequest; empty for the home's own operations.
+  std::string
+      step;  // A participant's encoded ParticipantRequest; empty for the home's own operations.
   std::string ranges{};  // Encoded RowReads of the ranges that it reads in this partition.
   LockList locks{};      // All that must be available at once in this partition.
 };

@@ -33,8 +33,8 @@ void merge_locks(LockList& locks) {
 }
 
 // Adds the ranges and the rows that the last evaluation of broadcast operations has found.
-void add_broadcast_footprint(WorkEvaluator& evaluator, PartitionId partition, bool allows_exclusive,
-                             PrepareRecord& record) {
+void add_broadcast_conflict_keys(WorkEvaluator& evaluator, PartitionId partition,
+                                 bool allows_exclusive, PrepareRecord& record) {
   record.ranges = evaluator.list_dependent_ranges(partition);
   std::ranges::copy(evaluator.list_dependent_locks(partition, false),
                     std::back_inserter(record.locks));
@@ -87,11 +87,11 @@ std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary,
   return blocked_key ? std::optional(Lock{*blocked_key}) : std::nullopt;
 }
 
-void decline_step(WorkerEnvironment& environment, const StepRequest& step, VoteKind kind) {
+void decline_step(WorkerEnvironment& environment, const ParticipantRequest& step, VoteKind kind) {
   environment.send_message(step.coordinator, Vote{step.id, step.kind, kind});
 }
 
-void Participant::handle_step(const StepRequest& step) {
+void Participant::handle_step(const ParticipantRequest& step) {
   LocalWork work{.partition = primary_.id, .read_set = step.read_set, .budget = step.budget};
   work.is_migration = step.is_migration;
   work.slice_owner = step.slice_owner.value_or(0);
@@ -198,7 +198,7 @@ bool Participant::resolve_from_seals(absl::FunctionRef<void(const Resolution&)> 
   return is_complete;
 }
 
-bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
+bool Participant::bind_step(const ParticipantRequest& step, LocalWork& work) {
   WorkerEnvironment& environment = primary_.environment;
   const Catalog& catalog = primary_.state.get_catalog();
   if (step.schema_version != catalog.get_version() ||
@@ -220,7 +220,8 @@ bool Participant::bind_step(const StepRequest& step, LocalWork& work) {
          decode_sequence(step.accesses, primary_.scratch.accesses, work.accesses);
 }
 
-inline const CompiledProgram* Participant::compile_step(const StepRequest& step, LocalWork& work) {
+inline const CompiledProgram* Participant::compile_step(const ParticipantRequest& step,
+                                                        LocalWork& work) {
   const Catalog& catalog = primary_.state.get_catalog();
   if (step.program_part.empty()) [[likely]] {
     ProgramRegistry& programs = primary_.environment.programs;
@@ -240,7 +241,7 @@ inline const CompiledProgram* Participant::compile_step(const StepRequest& step,
 }
 
 // The large requests of several workers can all have their rows in this partition.
-bool Participant::could_fill_queues(const StepRequest& step) const {
+bool Participant::could_fill_queues(const ParticipantRequest& step) const {
   constexpr std::size_t kMaxSmallVoteSize = kMiB;
   return step.budget.byte_count > kMaxSmallVoteSize && step.kind != StepKind::kValidate &&
          (primary_.replies.get_queued_bytes() >
@@ -248,7 +249,7 @@ bool Participant::could_fill_queues(const StepRequest& step) const {
           (step.kind == StepKind::kPrepare && primary_.log.has_backlog()));
 }
 
-bool Participant::must_wait_for_catalog(const StepRequest& step) const {
+bool Participant::must_wait_for_catalog(const ParticipantRequest& step) const {
   const PrepareTable& prepares = primary_.state.get_prepare_table();
   // New prepares queue behind a waiting catalog change, which would otherwise starve.
   return !prepares.empty() &&
@@ -256,7 +257,7 @@ bool Participant::must_wait_for_catalog(const StepRequest& step) const {
           (takes_locks(step.kind) && primary_.waiters.has_waiters(kCatalogKey)));
 }
 
-void Participant::run_read(const StepRequest& step, const LocalWork& work) {
+void Participant::run_read(const ParticipantRequest& step, const LocalWork& work) {
   WorkEvaluator& evaluator = primary_.environment.evaluator;
   if (const auto key = evaluator.evaluate_unless_blocked(primary_.state, work, false)) {
     wait_for_key(step, *key, false, evaluator.list_ranges(work), collect_locks(work, false));
@@ -290,15 +291,16 @@ void Participant::run_read(const StepRequest& step, const LocalWork& work) {
   primary_.replies.queue_message(step.coordinator, vote);
 }
 
-void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
+void Participant::run_prepare(const ParticipantRequest& step, const LocalWork& work) {
   PrepareRecord record{step.id, step.age, collect_locks(work, step.kind == StepKind::kPrepare)};
-  primary_.environment.evaluator.describe_footprint(work, step.kind == StepKind::kPrepare, record);
+  primary_.environment.evaluator.describe_conflict_keys(work, step.kind == StepKind::kPrepare,
+                                                        record);
   const bool is_broadcast =
       work.program != nullptr && !work.program->get_program().broadcast_operations.empty();
   if (is_broadcast) [[unlikely]] {
     primary_.environment.evaluator.evaluate(primary_.state, work);
-    add_broadcast_footprint(primary_.environment.evaluator, primary_.id,
-                            step.kind == StepKind::kPrepare, record);
+    add_broadcast_conflict_keys(primary_.environment.evaluator, primary_.id,
+                                step.kind == StepKind::kPrepare, record);
   }
   if (const std::optional<Lock> lock = find_blocked_lock(primary_, record)) {
     wait_for_key(step, lock->key_hash, lock->is_exclusive, record.ranges, record.locks);
@@ -370,7 +372,7 @@ void Participant::run_prepare(const StepRequest& step, const LocalWork& work) {
   primary_.replies.queue_message(step.coordinator, vote);
 }
 
-Vote Participant::build_vote(const StepRequest& step) {
+Vote Participant::build_vote(const ParticipantRequest& step) {
   const WorkEvaluator& evaluator = primary_.environment.evaluator;
   Vote vote{step.id, step.kind,
             evaluator.has_stale_hint() ? VoteKind::kStaleHint : VoteKind::kEvaluated,
@@ -402,7 +404,7 @@ Vote Participant::build_vote(const StepRequest& step) {
   return vote;
 }
 
-void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
+void Participant::wait_for_key(const ParticipantRequest& step, std::uint64_t key_hash,
                                bool excludes_others, ByteView ranges, const LockList& locks) {
   const WaitResult result = primary_.waiters.add_waiter(
       key_hash, {step.id.attempt, step.age, step.holds_locks, !step.catalog_change.empty(),
@@ -415,7 +417,8 @@ void Participant::wait_for_key(const StepRequest& step, std::uint64_t key_hash,
   }
 }
 
-void Participant::wait_for_lease(const StepRequest& step, const LeaseTable::Conflict& conflict) {
+void Participant::wait_for_lease(const ParticipantRequest& step,
+                                 const LeaseTable::Conflict& conflict) {
   conflict.wait_key ? wait_for_key(step, *conflict.wait_key, false)
                     : decline_step(primary_.environment, step);
 }

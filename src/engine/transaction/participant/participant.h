@@ -16,7 +16,7 @@ class Participant {
       : primary_(primary), slices_(slices) {}
 
   // Votes, or queues the step as a lock waiter.
-  void handle_step(const StepRequest& step);
+  void handle_step(const ParticipantRequest& step);
   void handle_resolution(const Resolution& resolution);
   // Precondition: `attempt` has committed, and has no prepare here.
   void acknowledge_decision(const AttemptId& attempt);
@@ -28,19 +28,19 @@ class Participant {
 
  private:
   // Returns false if this partition cannot run `step` now, or cannot decode it.
-  bool bind_step(const StepRequest& step, LocalWork& work);
+  bool bind_step(const ParticipantRequest& step, LocalWork& work);
   // Returns null if the program of `step` is invalid.
-  const CompiledProgram* compile_step(const StepRequest& step, LocalWork& work);
-  [[nodiscard]] bool could_fill_queues(const StepRequest& step) const;
-  [[nodiscard]] bool must_wait_for_catalog(const StepRequest& step) const;
-  void run_read(const StepRequest& step, const LocalWork& work);
-  void run_prepare(const StepRequest& step, const LocalWork& work);
+  const CompiledProgram* compile_step(const ParticipantRequest& step, LocalWork& work);
+  [[nodiscard]] bool could_fill_queues(const ParticipantRequest& step) const;
+  [[nodiscard]] bool must_wait_for_catalog(const ParticipantRequest& step) const;
+  void run_read(const ParticipantRequest& step, const LocalWork& work);
+  void run_prepare(const ParticipantRequest& step, const LocalWork& work);
   // Returns the vote for the last evaluation, valid until the next one.
-  Vote build_vote(const StepRequest& step);
-  void wait_for_key(const StepRequest& step, std::uint64_t key_hash, bool excludes_others,
+  Vote build_vote(const ParticipantRequest& step);
+  void wait_for_key(const ParticipantRequest& step, std::uint64_t key_hash, bool excludes_others,
                     ByteView ranges = {}, const LockList& locks = {});
 
-  void wait_for_lease(const StepRequest& step, const LeaseTable::Conflict& conflict);
+  void wait_for_lease(const ParticipantRequest& step, const LeaseTable::Conflict& conflict);
   // The decision's writes go with this partition's prepare at `first_index`.
   void resolve_prepare(const Prepare& prepare, const std::optional<Decision>& decision,
                        std::size_t first_index);
@@ -58,7 +58,7 @@ LockList collect_locks(const LocalWork& work, bool allows_exclusive);
 std::optional<Lock> find_blocked_lock(const PrimaryPartition& primary, const PrepareRecord& record);
 
 // Tells the coordinator that `step` was not evaluated.
-void decline_step(WorkerEnvironment& environment, const StepRequest& step,
+void decline_step(WorkerEnvironment& environment, const ParticipantRequest& step,
                   VoteKind kind = VoteKind::kRetry);
 
 }  // namespace tessdb

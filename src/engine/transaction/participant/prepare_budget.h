@@ -18,7 +18,7 @@ class PrepareBudget {
     std::size_t byte_count = 0;
     std::optional<std::size_t>
         broadcast_row_count{};           // The written rows, if it has broadcast operations.
-    std::size_t reserved_log_bytes = 0;  // As in StepRequest.
+    std::size_t reserved_log_bytes = 0;  // As in ParticipantRequest.
   };
 
   void set_limit(std::size_t limit_bytes) { limit_bytes_ = limit_bytes; }

@@ -208,7 +208,7 @@ void WorkEvaluator::add_range(const RowRead& read) {
 
 ByteView WorkEvaluator::list_ranges(const LocalWork& work) {
   PrepareRecord record;
-  describe_footprint(work, false, record);
+  describe_conflict_keys(work, false, record);
   return record.ranges;
 }
 
@@ -232,8 +232,8 @@ LockList WorkEvaluator::list_dependent_locks(PartitionId partition, bool is_writ
   return locks;
 }
 
-void WorkEvaluator::describe_footprint(const LocalWork& work, bool allows_exclusive,
-                                       PrepareRecord& record) {
+void WorkEvaluator::describe_conflict_keys(const LocalWork& work, bool allows_exclusive,
+                                           PrepareRecord& record) {
   ranges_.clear();
   open_writes_.clear();
   work.visit_validated_reads([&](const RowRead& read) { add_range(read); });

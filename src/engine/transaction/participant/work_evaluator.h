@@ -93,14 +93,14 @@ class WorkEvaluator {
   void clear_output();
   // Also frees the buffers, which a large request has grown.
   void release_memory();
-  // Both return encoded RowReads, valid until the next call of either or of describe_footprint: the
-  // ranges of `work`, and those that the last evaluate_dependent has read in `partition`.
+  // Both return encoded RowReads, valid until the next call of either or of describe_conflict_keys:
+  // the ranges of `work`, and those that the last evaluate_dependent has read in `partition`.
   ByteView list_ranges(const LocalWork& work);
   ByteView list_dependent_ranges(PartitionId partition);
   // Returns the locks that must be available in `partition` for the last evaluate_dependent.
   [[nodiscard]] LockList list_dependent_locks(PartitionId partition, bool is_write) const;
   // Sets the ranges and the open writes of `record`, valid until the next call.
-  void describe_footprint(const LocalWork& work, bool allows_exclusive, PrepareRecord& record);
+  void describe_conflict_keys(const LocalWork& work, bool allows_exclusive, PrepareRecord& record);
 
   [[nodiscard]] const Failure& get_failure() const { return failure_; }
   [[nodiscard]] bool has_stale_hint() const {

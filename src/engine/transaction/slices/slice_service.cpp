@@ -85,7 +85,7 @@ void SliceService::renew_slices(SliceOwner owner) {
   }
 }
 
-void SliceService::handle_final_prepare(const StepRequest& step) {
+void SliceService::handle_final_prepare(const ParticipantRequest& step) {
   const SliceOwner owner = step.slice_owner.value_or(0);
   const auto entry = table_.states.find(owner);
   Vote vote{step.id, step.kind, VoteKind::kEvaluated, primary_.state.get_epoch()};

@@ -23,7 +23,7 @@ class SliceService {
   void handle_request(const Requester& requester, const SliceRequest& request, ByteView payload);
   void renew_slices(SliceOwner owner);
   // Handles a StepKind::kPrepareSlices.
-  void handle_final_prepare(const StepRequest& step);
+  void handle_final_prepare(const ParticipantRequest& step);
   // Returns false unless `prepare` is a final prepare that `decision` commits. The service then
   // resolves it, after it has applied the slices.
   bool start_applying(const Prepare& prepare, const Decision& decision);

@@ -12,14 +12,15 @@ class CommitScenarioTest : public ScenarioTest {
     Call transfer = start_transfer();
     // The operation's ID is one of the parameters.
     const std::string marker = encode_to_string(Value(transfer.id));
-    intercept_frames<StepRequest>(FrameAction::kDeliver,
-                                  [=, this](const FrameEvent& event, const StepRequest& request) {
-                                    if (request.parameters.find(marker) != ByteView::npos) {
-                                      attempts_.insert(request.id.attempt);
-                                      last_prepare_ = event.frame.payload;
-                                    }
-                                    return false;
-                                  });
+    intercept_frames<ParticipantRequest>(
+        FrameAction::kDeliver,
+        [=, this](const FrameEvent& event, const ParticipantRequest& request) {
+          if (request.parameters.find(marker) != ByteView::npos) {
+            attempts_.insert(request.id.attempt);
+            last_prepare_ = event.frame.payload;
+          }
+          return false;
+        });
     return transfer;
   }
 
@@ -55,7 +56,7 @@ class CommitScenarioTest : public ScenarioTest {
   void inject_duplicate_prepare() {
     get_simulation().inject_message(get_worker_endpoint(kA, 0),
                                     get_worker_endpoint(witnesses_.front(), 0),
-                                    decode<StepRequest>(last_prepare_).value());
+                                    decode<ParticipantRequest>(last_prepare_).value());
   }
 
   void expect_one_outcome(Call transfer) {
@@ -148,14 +149,14 @@ TEST_P(CommitScenarioTest, Case11DelayedCommitMessages) {
       return match_transfer()(event, resolution) && resolution.decision.has_value() == is_commit;
     };
   };
-  intercept_first_frame<StepRequest>(FrameAction::kBreakAndHold, match_transfer());
+  intercept_first_frame<ParticipantRequest>(FrameAction::kBreakAndHold, match_transfer());
   intercept_first_frame<Resolution>(FrameAction::kBreakAndHold, match_resolution(false));
   intercept_first_frame<Resolution>(FrameAction::kBreakAndHold, match_resolution(true));
   ASSERT_EQ(wait_for_completion(transfer), Completion::kSucceeded);
   expect_transfer_count(1);
   run_for(100ms);
 
-  const int& prepare_count = count_deliveries<StepRequest>(match_transfer());
+  const int& prepare_count = count_deliveries<ParticipantRequest>(match_transfer());
   const int& abort_count = count_deliveries<Resolution>(match_resolution(false));
   const int& commit_count = count_deliveries<Resolution>(match_resolution(true));
   Call next_transfer = start_transfer();

@@ -46,7 +46,7 @@ class CrashScenarioTest : public ScenarioTest {
     wait_until_removed({kA});
     run_for(1500ms);  // The client learns the view.
     for (const NodeId witness : witnesses_) {
-      get_simulation().pause_thread({witness, kWitnessStoreLane}, kIndefinitely);
+      get_simulation().pause_thread({witness, kWitnessStoreActor}, kIndefinitely);
     }
     run_for(stall_duration);
     Call write = commit_volatile_write();

@@ -176,7 +176,7 @@ TEST_P(DiskScenarioTest, Case29PowerLossBeforeTheJoinersFirstCheckpoint) {
   Call durable_write = commit_write({.is_durable = true});
   get_disk(kB).set_observer([&](DiskOperation operation, const std::string& name) {
     if (operation == DiskOperation::kSync && name.starts_with("checkpoint")) {
-      get_simulation().pause_thread({kB, kFirstCheckpointLane}, kIndefinitely);
+      get_simulation().pause_thread({kB, kFirstCheckpointActor}, kIndefinitely);
     }
   });
   restart_with_empty_disk(kB);
@@ -259,7 +259,7 @@ TEST_P(DiskScenarioTest, LearnerWaitsForItsDiskAndSkipsNoRecord) {
   options_.config.replication.retained_log_bytes = 4 * kKiB;
   start_cluster();
   pause_nodes({kB}, 4s);
-  get_simulation().pause_thread({kB, kLogLane}, 5s);
+  get_simulation().pause_thread({kB, kLogActor}, 5s);
   run_for(4900ms);
   EXPECT_FALSE(is_live(kB));
   wait_until_healthy();
@@ -271,7 +271,7 @@ TEST_P(DiskScenarioTest, RecoveryWaitsForANodeThatStillReadsItsDisk) {
   start_cluster();
   cut_power(cluster_->list_processes());
   start_nodes(cluster_->list_processes());
-  get_simulation().pause_thread({kB, kLogLane}, 500ms);
+  get_simulation().pause_thread({kB, kLogActor}, 500ms);
   wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
   EXPECT_TRUE(is_live(kB));
 }
@@ -287,7 +287,7 @@ class LostWatermarkScenarioTest : public DiskScenarioTest {
     start_nodes({kB});
     wait_until("the admission", [&] { return is_live(kB); });
     // B becomes the last replica before its watermark covers the admission.
-    get_simulation().pause_thread({kB, kLogLane}, kIndefinitely);
+    get_simulation().pause_thread({kB, kLogActor}, kIndefinitely);
     run_for(20ms);  // B learns that it is a voter.
     crash_nodes(cluster_->list_peers(kB));
     wait_until_removed(cluster_->list_peers(kB));

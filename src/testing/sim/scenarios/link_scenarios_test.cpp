@@ -11,8 +11,8 @@ void break_worker_link(Network& network, NodeId local, NodeId remote,
   network.set_interceptor([=](const FrameEvent& event) {
     const bool is_broken =
         std::minmax(event.sender.node, event.receiver.node) == std::minmax(local, remote) &&
-        event.receiver.lane != kControlLane &&
-        !(passes_control_frames && event.sender.lane == kControlLane);
+        event.receiver.actor_index != kControlActor &&
+        !(passes_control_frames && event.sender.actor_index == kControlActor);
     return is_broken ? FrameAction::kHold : FrameAction::kDeliver;
   });
 }
@@ -85,8 +85,8 @@ TEST_P(ScenarioTest, BusyWorkerDelaysNoRequestOfAnother) {
 TEST_P(ScenarioTest, TransferSurvivesTheLossOfASharedConnection) {
   options_.shape.worker_count = 2;
   start_cluster();
-  const int& break_count = intercept_first_frame<StepRequest>(
-      FrameAction::kBreak, [&](const FrameEvent& event, const StepRequest&) {
+  const int& break_count = intercept_first_frame<ParticipantRequest>(
+      FrameAction::kBreak, [&](const FrameEvent& event, const ParticipantRequest&) {
         return event.sender.node == kA && event.receiver.node == witnesses_.front();
       });
   EXPECT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);

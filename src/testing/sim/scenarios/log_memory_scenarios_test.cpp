@@ -37,7 +37,7 @@ INSTANTIATE_TEST_SUITE_P(Replicas, LogMemoryScenarioTest, testing::Values(2),
 TEST_P(LogMemoryScenarioTest, PrimaryRefusesWritesInsteadOfDroppingRecordsThatNoDiskHas) {
   start_cluster();
   cluster_->set_load(0);
-  get_simulation().pause_thread({kB, kLogLane}, kIndefinitely);
+  get_simulation().pause_thread({kB, kLogActor}, kIndefinitely);
   EXPECT_LT(run_write_burst(), 100);
   crash_nodes({kB});
   run_for(500ms);
@@ -52,7 +52,7 @@ TEST_P(LogMemoryScenarioTest, WitnessesDelayCommitsInsteadOfDroppingRecordsDurin
   pause_nodes({kB});
   commit_write();
   for (const NodeId witness : witnesses_) {
-    get_simulation().pause_thread({witness, kWitnessStoreLane}, 1s);
+    get_simulation().pause_thread({witness, kWitnessStoreActor}, 1s);
   }
   EXPECT_LT(run_write_burst(), 100);
   run_for(500ms);

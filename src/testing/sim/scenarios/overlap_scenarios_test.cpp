@@ -72,7 +72,7 @@ TEST_P(OverlapOfTwoScenarioTest, RecoveryAdoptsAProvisionalViewFromAVoterWithASt
   start_cluster();
   const NodeId survivor = witnesses_.back();
   for (const NodeId node : cluster_->list_processes()) {
-    get_simulation().pause_thread({node, kVoterStoreLane}, 3s);
+    get_simulation().pause_thread({node, kVoterStoreActor}, 3s);
   }
   pause_nodes({kB});
   run_for(500ms);  // A group that stops before the first backfill needs a recovery.

@@ -91,7 +91,7 @@ TEST_P(ScenarioTest, Case33WitnessPausesAndThePeersOfBothDie) {
   const NodeId witness = first_side_[1];
   // The next witnesses cannot store the older records, so the promotion needs the former ones.
   for (const NodeId node : witnesses_) {
-    get_simulation().pause_thread({node, kWitnessStoreLane}, kIndefinitely);
+    get_simulation().pause_thread({node, kWitnessStoreActor}, kIndefinitely);
   }
   pause_nodes({kA});
   run_for(1s);

@@ -189,7 +189,7 @@ TEST_P(RackScenarioTest, FormerPrimaryReplacesANodeThatStartedACopyBeforeItsProm
       });
   const auto stall_voter_stores = [&](Duration duration) {
     for (const NodeId node : cluster_->list_group({0})) {
-      get_simulation().pause_thread({node, kVoterStoreLane}, duration);
+      get_simulation().pause_thread({node, kVoterStoreActor}, duration);
     }
   };
   get_network().heal_partitions();
@@ -198,7 +198,7 @@ TEST_P(RackScenarioTest, FormerPrimaryReplacesANodeThatStartedACopyBeforeItsProm
   wait_until("the proposal", [&] { return is_proposed; });
   resume_nodes(peers_);
   stall_voter_stores(kIndefinitely);
-  get_simulation().pause_thread({kArbitratorId, kVoterStoreLane}, kIndefinitely);
+  get_simulation().pause_thread({kArbitratorId, kVoterStoreActor}, kIndefinitely);
   intercept_frames<CopyPiece>(FrameAction::kHold, match_receiver(kA));
   wait_for_increment("replication_copies_total");
   crash_nodes({kArbitratorId});
@@ -303,7 +303,7 @@ TEST_P(RackScenarioTest, ViewKeepsTheLogThatARestartedArbitratorIsReading) {
       "the exit", [&] { return !get_simulation().is_running(kArbitratorId); }, 1min);
   crash_nodes(peers_);
   start_nodes({kArbitratorId});
-  get_simulation().pause_thread({kArbitratorId, kWitnessStoreLane}, 1s);
+  get_simulation().pause_thread({kArbitratorId, kWitnessStoreActor}, 1s);
   run_for(300ms);
   resume_nodes(first_side_);
   run_for(300ms);

@@ -16,7 +16,7 @@ class RecoveryScenarioTest : public ScenarioTest {
     cut_power(cluster_->list_processes());
     intercept_frames<RestorePlanned>(
         FrameAction::kHold, [&](const FrameEvent& event, const RestorePlanned& planned) {
-          return event.receiver.lane >= kFirstCheckpointLane &&
+          return event.receiver.actor_index >= kFirstCheckpointActor &&
                  get_view().get_primary(planned.partition) != event.receiver.node;
         });
     start_nodes(cluster_->list_processes());
@@ -105,7 +105,7 @@ TEST_P(RecoveryScenarioTest, PeerReplacesAPrimaryWhoseReadsStall) {
   Call write = commit_write({.is_durable = true});
   cut_power(cluster_->list_processes());
   start_nodes(cluster_->list_processes());
-  get_simulation().pause_thread({kA, kFirstCheckpointLane}, kIndefinitely);
+  get_simulation().pause_thread({kA, kFirstCheckpointActor}, kIndefinitely);
   run_for(4s);
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
   commit_write({.is_durable = true});

@@ -10,7 +10,7 @@ class VoterScenarioTest : public ScenarioTest {
  protected:
   void stall_voter_stores(const Nodes& nodes) {
     for (const NodeId node : nodes) {
-      get_simulation().pause_thread({node, kVoterStoreLane}, kIndefinitely);
+      get_simulation().pause_thread({node, kVoterStoreActor}, kIndefinitely);
     }
   }
 

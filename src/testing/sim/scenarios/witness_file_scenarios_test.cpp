@@ -107,7 +107,7 @@ INSTANTIATE_TEST_SUITE_P(Replicas, WitnessFileScenarioTest, testing::Values(2, 3
 
 TEST_P(WitnessFileScenarioTest, PauseOfTheWitnessIsNoReasonToSkipItsDisk) {
   start_cluster_without_a(/*group_count=*/1);
-  const Endpoint store{kArbitratorId, kWitnessStoreLane};
+  const Endpoint store{kArbitratorId, kWitnessStoreActor};
   get_simulation().pause_thread(store, kIndefinitely);
   Call write = commit_write();
   run_for(100ms);
@@ -203,7 +203,7 @@ TEST_P(WitnessFileScenarioTest, PromotionUsesTheLogOfARestartedArbitratorThatIsA
              [&] { return get_view().get_group(kA).suspended.empty(); });
   crash_nodes({kArbitratorId});
   start_nodes({kArbitratorId});
-  get_simulation().pause_thread({kArbitratorId, kWitnessStoreLane}, 1500ms);
+  get_simulation().pause_thread({kArbitratorId, kWitnessStoreActor}, 1500ms);
   wait_until("other witnesses",
              [&] { return !get_view().get_group(kA).is_witnessed_by_arbitrator(); });
   ASSERT_TRUE(get_view().get_group(kA).is_promoting);
@@ -217,7 +217,7 @@ TEST_P(WitnessFileScenarioTest, PromotionUsesTheLogOfARestartedArbitratorThatIsA
 TEST_P(WitnessFileScenarioTest, StalledWitnessFilesDelayDurableEpochsForHalfTheDiskTimeout) {
   start_cluster_without_a(2);
   for (const NodeId node : cluster_->list_processes()) {
-    get_simulation().pause_thread({node, kWitnessStoreLane}, 8s);
+    get_simulation().pause_thread({node, kWitnessStoreActor}, 8s);
   }
   const Duration stall = measure_durable_stall(10s);
   EXPECT_GE(stall, options_.config.durability.disk_timeout / 4);

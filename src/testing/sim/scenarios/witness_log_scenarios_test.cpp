@@ -70,7 +70,7 @@ class WitnessLogScenarioTest : public ScenarioTest {
 
   void pause_witness_stores(const Nodes& nodes, Duration duration) {
     for (const NodeId node : nodes) {
-      get_simulation().pause_thread({node, kWitnessStoreLane}, duration);
+      get_simulation().pause_thread({node, kWitnessStoreActor}, duration);
     }
   }
 
@@ -283,7 +283,7 @@ TEST_P(WitnessLogScenarioTest, NodeThatCrashesBeforeItsDiskHasCaughtUpTakesOver)
   commit_transfer_without_a();
   run_for(2s);
   resume_nodes({kA});
-  get_simulation().pause_thread({kA, kLogLane}, kIndefinitely);
+  get_simulation().pause_thread({kA, kLogActor}, kIndefinitely);
   run_for(1s);
   expect_takeover_after_power_loss_of_a();
 }
@@ -294,7 +294,7 @@ TEST_P(WitnessLogScenarioTest, AdmissionOfACopyKeepsTheWitnessesOfALaggingDisk) 
   crash_nodes({kB});
   wait_until_removed({kB});
   run_for(1s);
-  get_simulation().pause_thread({kA, kLogLane}, kIndefinitely);
+  get_simulation().pause_thread({kA, kLogActor}, kIndefinitely);
   ASSERT_EQ(wait_for_completion(start_transfer()), Completion::kSucceeded);
   get_disk(kB).set_image({});
   start_nodes({kB});
@@ -417,7 +417,7 @@ TEST_P(WitnessLogScenarioTest, AnotherWitnessReplacesOneWithUnreadableFiles) {
   commit_transfer_without_a();
   run_for(1s);
   // The promotion must not end before a read has failed.
-  const Endpoint intact_store{first_side_[1], kWitnessStoreLane};
+  const Endpoint intact_store{first_side_[1], kWitnessStoreActor};
   for (const NodeId witness : cluster_->list_peers(first_side_[1])) {
     Disk& disk = get_disk(witness);
     disk.set_observer(
@@ -694,7 +694,7 @@ TEST_P(WitnessLogScenarioTest, WitnessesOfAnIncompleteDiskStayThroughAPause) {
   options_.config.durability.disk_backlog_bytes = 1 * kKiB;
   start_cluster();
   stall_disks({kA}, 4s);
-  get_simulation().pause_thread({kA, kFirstCheckpointLane}, 10s);
+  get_simulation().pause_thread({kA, kFirstCheckpointActor}, 10s);
   run_for(6s);
   pause_nodes({kB}, 500ms);
   wait_until_removed({kB});
@@ -843,7 +843,7 @@ TEST_P(WitnessLogScenarioTest, WitnessLogSurvivesTheRestartOfEveryWitnessInTurn)
 TEST_P(WitnessLogScenarioTest, WitnessesThatReturnAfterAGapKeepTheOnlyCopyOfTheOlderLog) {
   start_cluster();
   for (const NodeId node : witnesses_) {
-    get_simulation().pause_thread({node, kWitnessStoreLane}, kIndefinitely);
+    get_simulation().pause_thread({node, kWitnessStoreActor}, kIndefinitely);
   }
   commit_transfer_without_a();
   // The primary forgets the transfer before the first replacement.
@@ -1031,7 +1031,7 @@ TEST_P(ArbitratorLogScenarioTest, ArbitratorWithFullSharedMemoryProvesNoEndOfIts
 
 TEST_P(ArbitratorLogScenarioTest, FilesOfAReleasedLogDoNotInvalidateAnEmptyTail) {
   commit_without_rack(1);
-  get_simulation().pause_thread({kArbitratorId, kWitnessStoreLane}, kIndefinitely);
+  get_simulation().pause_thread({kArbitratorId, kWitnessStoreActor}, kIndefinitely);
   resume_nodes({kA});
   wait_until("the release", [&] { return list_witnesses().empty(); });
   run_for(1s);
@@ -1092,7 +1092,7 @@ TEST_P(WitnessLogOfThreeScenarioTest, ArbitratorWithAFullDiskIsNotChosenAgainAtO
   get_disk(kArbitratorId).set_observer([&](DiskOperation, const std::string& name) {
     get_disk(kArbitratorId).get_conditions().is_full = name.starts_with("witness.");
   });
-  get_simulation().pause_thread({kA, kLogLane}, 8s);
+  get_simulation().pause_thread({kA, kLogActor}, 8s);
   run_for(8s);
   EXPECT_LE(get_view().number.value, 12);
   get_disk(kArbitratorId).set_observer(nullptr);

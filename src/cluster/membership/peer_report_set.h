@@ -9,7 +9,7 @@
 namespace tessdb {
 
 // What a proposer knows about one node.
-struct NodeFacts {
+struct PeerState {
   // The process that answered recently, which need not be the incarnation that the view lists.
   // `report` is nullptr if none did.
   Incarnation incarnation;
@@ -27,10 +27,10 @@ struct NodeFacts {
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.
-class ClusterFacts {
+class PeerReportSet {
  public:
   // `nodes` is indexed by NodeId, and every report in it is well-formed.
-  ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFacts> nodes);
+  PeerReportSet(const View& view, NodeId proposer, std::vector<PeerState> nodes);
 
   // Returns the chosen view with each of get_successors() in the place of its predecessor.
   [[nodiscard]] const View& get_view() const { return view_; }
@@ -40,7 +40,7 @@ class ClusterFacts {
   // Returns true if the listed process `member` has exited, and its successor is not ready yet.
   [[nodiscard]] bool awaits_successor(Member member) const;
   [[nodiscard]] NodeId get_proposer() const { return proposer_; }
-  [[nodiscard]] const NodeFacts& get_node(NodeId node) const { return nodes_[node.value]; }
+  [[nodiscard]] const PeerState& get_node(NodeId node) const { return nodes_[node.value]; }
   // Returns the processes that answered, in node order.
   [[nodiscard]] const std::vector<Member>& get_processes() const { return processes_; }
 
@@ -105,7 +105,7 @@ class ClusterFacts {
   [[nodiscard]] bool is_arbitrator_reading_logs() const;
 
   const View& chosen_view_;
-  std::vector<NodeFacts> nodes_;
+  std::vector<PeerState> nodes_;
   std::vector<Member> successors_;
   std::shared_ptr<const View> view_with_successors_;  // nullptr if there are none.
   const View& view_;

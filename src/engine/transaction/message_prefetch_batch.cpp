@@ -1,9 +1,9 @@
-#include "engine/transaction/step_window.h"
+#include "engine/transaction/message_prefetch_batch.h"
 
 namespace tessdb {
 
 template <typename M>
-bool StepWindow::add_entry(PartitionServer& server, const Message& message) {
+bool MessagePrefetchBatch::add_entry(PartitionServer& server, const Message& message) {
   if (message.type != M::kType) {
     return false;
   }
@@ -19,12 +19,12 @@ bool StepWindow::add_entry(PartitionServer& server, const Message& message) {
   return decoder.is_complete();
 }
 
-bool StepWindow::add_message(PartitionServer& server, const Message& message) {
+bool MessagePrefetchBatch::add_message(PartitionServer& server, const Message& message) {
   return add_entry<Handoff>(server, message) || add_entry<Resolution>(server, message) ||
-         add_entry<Vote>(server, message) || add_entry<StepRequest>(server, message);
+         add_entry<Vote>(server, message) || add_entry<ParticipantRequest>(server, message);
 }
 
-void StepWindow::handle_messages() {
+void MessagePrefetchBatch::handle_messages() {
   if (entries_.empty()) {
     return;
   }
@@ -53,13 +53,14 @@ void StepWindow::handle_messages() {
   entries_.clear();
 }
 
-void StepWindow::remove_server(const PartitionServer& server, WorkerEnvironment& environment) {
+void MessagePrefetchBatch::remove_server(const PartitionServer& server,
+                                         WorkerEnvironment& environment) {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     if (entry->server != &server) {
       ++entry;
       continue;
     }
-    if (const auto* step = std::get_if<StepRequest>(&entry->message)) {
+    if (const auto* step = std::get_if<ParticipantRequest>(&entry->message)) {
       decline_step(environment, *step);
     } else if (const auto* handoff = std::get_if<Handoff>(&entry->message)) {
       decline_handoff(environment, *handoff);

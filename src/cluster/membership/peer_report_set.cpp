@@ -1,23 +1,23 @@
-#include "cluster/membership/cluster_facts.h"
+#include "cluster/membership/peer_report_set.h"
 
 #include "cluster/membership/succession.h"
 
 namespace tessdb {
 namespace {
 
-std::vector<Member> list_ready_successors(const View& view, const std::vector<NodeFacts>& nodes) {
+std::vector<Member> list_ready_successors(const View& view, const std::vector<PeerState>& nodes) {
   std::vector<Member> successors;
   for (NodeId node; node.value < nodes.size(); ++node.value) {
-    const NodeFacts& facts = nodes[node.value];
-    if (facts.report != nullptr && is_successor_ready(view, node, *facts.report)) {
-      successors.push_back({node, facts.incarnation});
+    const PeerState& peer_reports = nodes[node.value];
+    if (peer_reports.report != nullptr && is_successor_ready(view, node, *peer_reports.report)) {
+      successors.push_back({node, peer_reports.incarnation});
     }
   }
   return successors;
 }
 
 std::shared_ptr<const View> make_view_with_successors(const View& view,
-                                                      const std::vector<NodeFacts>& nodes,
+                                                      const std::vector<PeerState>& nodes,
                                                       const std::vector<Member>& successors) {
   if (successors.empty()) {
     return nullptr;
@@ -31,7 +31,7 @@ std::shared_ptr<const View> make_view_with_successors(const View& view,
 
 }  // namespace
 
-ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFacts> nodes)
+PeerReportSet::PeerReportSet(const View& view, NodeId proposer, std::vector<PeerState> nodes)
     : chosen_view_(view),
       nodes_(std::move(nodes)),
       successors_(list_ready_successors(view, nodes_)),
@@ -69,7 +69,7 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
   }
   // One such disk counts like an empty one, unless the only live node may have been a quorum.
   const bool tolerates_inaccessible_disk =
-      std::ranges::count(nodes_, true, &NodeFacts::has_inaccessible_disk) == 1 &&
+      std::ranges::count(nodes_, true, &PeerState::has_inaccessible_disk) == 1 &&
       evidence_.nodes_without_voter_state.empty() && !is_single_node_cluster(view);
   for (NodeId node; node.value < nodes_.size(); ++node.value) {
     if (tolerates_inaccessible_disk && get_node(node).has_inaccessible_disk) {
@@ -86,30 +86,30 @@ ClusterFacts::ClusterFacts(const View& view, NodeId proposer, std::vector<NodeFa
   }
 }
 
-bool ClusterFacts::may_discard_views() const {
+bool PeerReportSet::may_discard_views() const {
   return std::ranges::count(evidence_.declared_stopped, true) > 0 &&
          may_miss_chosen_view(view_, get_responders());
 }
 
-std::uint32_t ClusterFacts::get_skip_factor() const {
+std::uint32_t PeerReportSet::get_skip_factor() const {
   const std::vector<NodeId> nodes =
       view_.topology.list_members(view_.topology.get_group(PartitionId{0}));
   const auto has_answered = [&](NodeId node) { return get_node(node).report != nullptr; };
   return 1 + (std::ranges::find_if(nodes, has_answered) - nodes.begin());
 }
 
-ViewNumber ClusterFacts::get_next_view_number() const {
+ViewNumber PeerReportSet::get_next_view_number() const {
   constexpr std::uint32_t kMaxDiscardedViewCount = 100'000;  // A row version has 24 bits for terms.
   return {view_.number.value + 1 +
           (may_discard_views() ? get_skip_factor() * kMaxDiscardedViewCount : 0)};
 }
 
-const NodeReport* ClusterFacts::find_report(Member member) const {
-  const NodeFacts& node = get_node(member.node);
+const NodeReport* PeerReportSet::find_report(Member member) const {
+  const PeerState& node = get_node(member.node);
   return node.incarnation == member.incarnation ? node.report : nullptr;
 }
 
-const WorkerReport& ClusterFacts::get_replication_report(Member member) const {
+const WorkerReport& PeerReportSet::get_replication_report(Member member) const {
   static const WorkerReport kEmptyReport;
   const NodeReport* report = find_report(member);
   return report != nullptr && report->replication.term == view_.get_group(member.node).term
@@ -117,25 +117,25 @@ const WorkerReport& ClusterFacts::get_replication_report(Member member) const {
              : kEmptyReport;
 }
 
-bool ClusterFacts::awaits_successor(Member member) const {
+bool PeerReportSet::awaits_successor(Member member) const {
   return get_node(member.node).has_successor && find_member(successors_, member.node) == nullptr;
 }
 
-bool ClusterFacts::has_lost_memory(Member member) const {
+bool PeerReportSet::has_lost_memory(Member member) const {
   const bool is_replaced = get_node(member.node).is_replaced && !awaits_successor(member) &&
                            !contains_member(successors_, member);
   return is_replaced || evidence_.declared_stopped[member.node.value] ||
          get_replication_report(member).has_lost_data;
 }
 
-std::optional<LogState> ClusterFacts::find_log_state(Member member) const {
+std::optional<LogState> PeerReportSet::find_log_state(Member member) const {
   const WorkerReport& report = get_replication_report(member);
   return report.term == Term{} ? std::nullopt : std::optional(report.log_state);
 }
 
 // A node counts as restoring until all its workers have reported on the term. That neither starts
 // nor cancels a seal.
-bool ClusterFacts::is_promotion_stalled(Member member) const {
+bool PeerReportSet::is_promotion_stalled(Member member) const {
   const GroupView& group = view_.get_group(member.node);
   const LogState state = find_log_state(member).value_or(LogState::kRestoring);
   return group.is_promoting && contains_member(group.live, member) &&
@@ -143,7 +143,7 @@ bool ClusterFacts::is_promotion_stalled(Member member) const {
 }
 
 // Among equals, the process that was suspended last has the shortest backlog.
-std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) const {
+std::optional<Member> PeerReportSet::find_promotion_candidate(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
   std::vector<Member> candidates;
   for (const NodeId node : get_members(group_id)) {
@@ -161,7 +161,7 @@ std::optional<Member> ClusterFacts::find_promotion_candidate(GroupId group_id) c
   return best == candidates.end() ? std::nullopt : std::optional(*best);
 }
 
-std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) const {
+std::vector<NodeId> PeerReportSet::list_possible_survivors(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
   const auto has_memory = [&](Member witness) {
     return !has_lost_memory(witness) ||
@@ -199,7 +199,7 @@ std::vector<NodeId> ClusterFacts::list_possible_survivors(GroupId group_id) cons
   return nodes;
 }
 
-bool ClusterFacts::is_link_broken(NodeId first, NodeId second) const {
+bool PeerReportSet::is_link_broken(NodeId first, NodeId second) const {
   const auto reports_fault = [&](NodeId reporter, NodeId node) {
     const NodeReport* report = get_node(reporter).report;
     return report != nullptr && (has_suspicion(*report, node, Fault::kUnreachable) ||
@@ -209,7 +209,7 @@ bool ClusterFacts::is_link_broken(NodeId first, NodeId second) const {
   return reports_fault(first, second) || reports_fault(second, first);
 }
 
-std::vector<NodeId> ClusterFacts::list_returning_replicas() const {
+std::vector<NodeId> PeerReportSet::list_returning_replicas() const {
   const auto count_broken_links = [&](NodeId node, const std::vector<Member>& members) {
     return std::ranges::count_if(members,
                                  [&](Member member) { return is_link_broken(node, member.node); });
@@ -236,7 +236,7 @@ std::vector<NodeId> ClusterFacts::list_returning_replicas() const {
   return replicas;
 }
 
-bool ClusterFacts::lacks_working_disk(const GroupView& group) const {
+bool PeerReportSet::lacks_working_disk(const GroupView& group) const {
   return group.has_ack_set() && !group.is_offline() &&
          std::ranges::all_of(group.live, [&](Member member) {
            const NodeReport* report = find_report(member);
@@ -244,36 +244,36 @@ bool ClusterFacts::lacks_working_disk(const GroupView& group) const {
          });
 }
 
-bool ClusterFacts::has_unfinished_round() const {
-  return std::ranges::any_of(nodes_, [&](const NodeFacts& node) {
+bool PeerReportSet::has_unfinished_round() const {
+  return std::ranges::any_of(nodes_, [&](const PeerState& node) {
     return node.report != nullptr && node.report->view == view_.number &&
            (node.has_undecided_vote || node.report->fenced_disk);
   });
 }
 
-bool ClusterFacts::has_synced_view(NodeId node) const {
+bool PeerReportSet::has_synced_view(NodeId node) const {
   const NodeReport* report = get_node(node).report;
   return report != nullptr && report->view == view_.number && report->placement.has_synced_view;
 }
 
-bool ClusterFacts::is_known_to_every_recovery(NodeId node) const {
+bool PeerReportSet::is_known_to_every_recovery(NodeId node) const {
   return view_.live_since[node.value] != kNeverLive || !is_single_node_cluster(view_) ||
          has_synced_view(kArbitratorId);
 }
 
-const NodeReport* ClusterFacts::find_next_arbitrator_report() const {
-  const NodeFacts& node = get_node(kArbitratorId);
+const NodeReport* PeerReportSet::find_next_arbitrator_report() const {
+  const PeerState& node = get_node(kArbitratorId);
   return node.is_replaced ? node.report : nullptr;
 }
 
-bool ClusterFacts::has_restored_arbitrator_log(GroupId group_id) const {
+bool PeerReportSet::has_restored_arbitrator_log(GroupId group_id) const {
   const NodeReport* report = find_next_arbitrator_report();
   return report != nullptr &&
          std::ranges::count(report->replication.restored_groups,
                             std::pair(group_id, view_.groups[group_id.value].term)) > 0;
 }
 
-bool ClusterFacts::is_arbitrator_reading_logs() const {
+bool PeerReportSet::is_arbitrator_reading_logs() const {
   const NodeReport* report = find_next_arbitrator_report();
   // A promotion needs the proof of a former witness too, which an early admission would remove.
   const bool holds_log = std::ranges::any_of(view_.groups, [&](const GroupView& group) {
@@ -297,13 +297,13 @@ bool ClusterFacts::is_arbitrator_reading_logs() const {
          std::ranges::any_of(workers.restored_groups, is_outdated);
 }
 
-Member ClusterFacts::get_arbitrator() const {
+Member PeerReportSet::get_arbitrator() const {
   return find_next_arbitrator_report() != nullptr && !is_arbitrator_reading_logs()
              ? Member{kArbitratorId, get_node(kArbitratorId).incarnation}
              : view_.arbitrator;
 }
 
-Responders ClusterFacts::get_responders() const {
+Responders PeerReportSet::get_responders() const {
   Responders responders(view_.topology);
   for (const Member process : processes_) {
     // The report of a listed incarnation may predate the view that admitted it.

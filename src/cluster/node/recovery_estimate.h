@@ -1,11 +1,11 @@
 #pragma once
 
-#include "cluster/membership/cluster_facts.h"
+#include "cluster/membership/peer_report_set.h"
 
 namespace tessdb {
 
 // What the recovery planner does once a declaration is published.
-struct RecoveryForecast {
+struct RecoveryEstimate {
   // Absent if no group is lost, or if the recovery would wait.
   std::optional<Epoch> restart_epoch;
   Epoch durable_epoch;      // The last one that the disk of a fenced data node knows.
@@ -14,10 +14,11 @@ struct RecoveryForecast {
   bool are_disks_known = true;
 };
 
-// Plans a recovery as if the proposer of `facts` had declared `declared` stopped.
-RecoveryForecast forecast_recovery(const ClusterFacts& facts, const std::vector<Member>& declared);
+// Plans a recovery as if the proposer of `peer_reports` had declared `declared` stopped.
+RecoveryEstimate estimate_recovery(const PeerReportSet& peer_reports,
+                                   const std::vector<Member>& declared);
 
 // Returns a line for the operator, with a leading line break, or an empty text.
-std::string describe_recovery(const RecoveryForecast& forecast);
+std::string describe_recovery(const RecoveryEstimate& estimate);
 
 }  // namespace tessdb

@@ -1,4 +1,4 @@
-#include "cluster/durability/partition_images.h"
+#include "cluster/durability/partition_file_index.h"
 
 #include <algorithm>
 #include <limits>
@@ -23,16 +23,16 @@ std::optional<Epoch> find_generation_end(const std::vector<Epoch>& restart_epoch
 
 }  // namespace
 
-bool PartitionImages::Image::has_complete_log() const {
+bool PartitionFileIndex::Image::has_complete_log() const {
   return !extents.empty() && extents.front().first_lsn == 1;
 }
 
-bool PartitionImages::Image::has_log_for(const CheckpointHeader& checkpoint) const {
+bool PartitionFileIndex::Image::has_log_for(const CheckpointHeader& checkpoint) const {
   return !extents.empty() && extents.front().first_lsn - 1 <= checkpoint.start.lsn &&
          checkpoint.end_lsn <= extents.back().last_lsn;
 }
 
-const CheckpointHeader* PartitionImages::Image::find_checkpoint(
+const CheckpointHeader* PartitionFileIndex::Image::find_checkpoint(
     std::optional<Epoch> max_epoch) const {
   const auto found =
       std::find_if(checkpoints.rbegin(), checkpoints.rend(), [&](const auto& checkpoint) {
@@ -41,7 +41,7 @@ const CheckpointHeader* PartitionImages::Image::find_checkpoint(
   return found == checkpoints.rend() ? nullptr : &*found;
 }
 
-std::optional<EpochRange> PartitionImages::Image::find_restorable_range() const {
+std::optional<EpochRange> PartitionFileIndex::Image::find_restorable_range() const {
   if (has_complete_log()) {
     return EpochRange{Epoch{}, closed_epoch};
   }
@@ -53,7 +53,7 @@ std::optional<EpochRange> PartitionImages::Image::find_restorable_range() const 
   return std::nullopt;
 }
 
-std::optional<RestorePlan> PartitionImages::Image::make_plan(
+std::optional<RestorePlan> PartitionFileIndex::Image::make_plan(
     std::optional<Epoch> stop_epoch) const {
   const CheckpointHeader* checkpoint = find_checkpoint(stop_epoch);
   if ((stop_epoch && *stop_epoch > closed_epoch) ||
@@ -70,7 +70,7 @@ std::optional<RestorePlan> PartitionImages::Image::make_plan(
   return plan;
 }
 
-PartitionImages::Image PartitionImages::Image::copy_prefix(Lsn lsn) const {
+PartitionFileIndex::Image PartitionFileIndex::Image::copy_prefix(Lsn lsn) const {
   Image prefix = *this;
   std::erase_if(prefix.extents,
                 [&](const LogExtent& extent) { return extent.first_lsn - 1 > lsn; });
@@ -81,14 +81,14 @@ PartitionImages::Image PartitionImages::Image::copy_prefix(Lsn lsn) const {
 }
 
 template <typename Predicate>
-void PartitionImages::discard_checkpoints(Image& image, Predicate predicate) {
+void PartitionFileIndex::discard_checkpoints(Image& image, Predicate predicate) {
   std::copy_if(image.checkpoints.begin(), image.checkpoints.end(),
                std::back_inserter(discarded_checkpoints_), predicate);
   std::erase_if(image.checkpoints, predicate);
 }
 
 template <typename Predicate>
-void PartitionImages::discard_images(Predicate predicate) {
+void PartitionFileIndex::discard_images(Predicate predicate) {
   for (auto image = images_.begin(); image != images_.end();) {
     if (predicate(*image)) {
       discard_checkpoints(*image, [](const CheckpointHeader&) { return true; });
@@ -100,7 +100,7 @@ void PartitionImages::discard_images(Predicate predicate) {
   }
 }
 
-void PartitionImages::add_entry(const LogEntry& entry, EntryLocation location) {
+void PartitionFileIndex::add_entry(const LogEntry& entry, EntryLocation location) {
   Image& image = make_current(entry.image);
   image.generation = entry.generation;
   image.closed_epoch = std::max(image.closed_epoch, entry.closed_epoch);
@@ -127,7 +127,7 @@ void PartitionImages::add_entry(const LogEntry& entry, EntryLocation location) {
   extents.push_back({location, entry.first_lsn, entry.last_lsn, image.closed_epoch});
 }
 
-void PartitionImages::add_checkpoint(const CheckpointHeader& checkpoint) {
+void PartitionFileIndex::add_checkpoint(const CheckpointHeader& checkpoint) {
   std::vector<CheckpointHeader>& checkpoints = find_or_add_image(checkpoint.image)->checkpoints;
   const auto successor =
       std::find_if(checkpoints.begin(), checkpoints.end(),
@@ -135,9 +135,9 @@ void PartitionImages::add_checkpoint(const CheckpointHeader& checkpoint) {
   checkpoints.insert(successor, checkpoint);
 }
 
-Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
-                                                  const std::vector<Epoch>& restart_epochs,
-                                                  std::optional<SealedLogEnd> sealed_end) {
+Result<RestorePlan> PartitionFileIndex::plan_restore(RestoreTarget target,
+                                                     const std::vector<Epoch>& restart_epochs,
+                                                     std::optional<SealedLogEnd> sealed_end) {
   discard_lost_checkpoints(restart_epochs);
   const bool is_recovery = target != RestoreTarget::kEndOfLog;
   const Epoch restart_epoch = restart_epochs.empty() ? Epoch{} : restart_epochs.back();
@@ -168,8 +168,8 @@ Result<RestorePlan> PartitionImages::plan_restore(RestoreTarget target,
                     is_recovery ? "epoch " + to_string(restart_epoch) : "a prefix of the log");
 }
 
-Result<RestorePlan> PartitionImages::plan_continued_restore(ImageId image,
-                                                            Epoch restart_epoch) const {
+Result<RestorePlan> PartitionFileIndex::plan_continued_restore(LogHistoryId image,
+                                                               Epoch restart_epoch) const {
   const auto found = std::ranges::find(images_, image, &Image::id);
   if (std::optional<RestorePlan> plan =
           found == images_.end() ? std::nullopt : found->make_plan(restart_epoch)) {
@@ -179,7 +179,7 @@ Result<RestorePlan> PartitionImages::plan_continued_restore(ImageId image,
                     restart_epoch);
 }
 
-Result<RestorePlan> PartitionImages::plan_record_read(LogPosition position) const {
+Result<RestorePlan> PartitionFileIndex::plan_record_read(LogPosition position) const {
   const Lsn first_lsn = get_lsn_range().first;
   const auto starts_at_position = [&](const CheckpointHeader& checkpoint) {
     return checkpoint.start == position;
@@ -198,8 +198,8 @@ Result<RestorePlan> PartitionImages::plan_record_read(LogPosition position) cons
       .start = {.lsn = std::max(position.lsn, first_lsn) - 1}};
 }
 
-Result<RestorePlan> PartitionImages::plan_earlier_read(LogPosition position,
-                                                       std::uint32_t first_generation) const {
+Result<RestorePlan> PartitionFileIndex::plan_earlier_read(LogPosition position,
+                                                          std::uint32_t first_generation) const {
   const Image* longest = nullptr;
   for (const std::vector<Image>* logs : {&images_, &discarded_logs_}) {
     for (const Image& log : *logs) {
@@ -222,7 +222,7 @@ Result<RestorePlan> PartitionImages::plan_earlier_read(LogPosition position,
       .start = {.lsn = position.lsn - 1}};
 }
 
-Result<RestorePlan> PartitionImages::plan_recent_read(Epoch epoch) const {
+Result<RestorePlan> PartitionFileIndex::plan_recent_read(Epoch epoch) const {
   if (!images_.empty()) {
     const std::vector<LogExtent>& extents = images_.back().extents;
     const auto first = std::ranges::lower_bound(extents, epoch, {}, &LogExtent::closed_epoch);
@@ -236,7 +236,7 @@ Result<RestorePlan> PartitionImages::plan_recent_read(Epoch epoch) const {
                     get_closed_epoch(), epoch);
 }
 
-Result<RestorePlan> PartitionImages::plan_base_read(
+Result<RestorePlan> PartitionFileIndex::plan_base_read(
     Epoch durable_epoch, const std::vector<Epoch>& restart_epochs) const {
   if (!images_.empty()) {
     const Image& image = images_.back();
@@ -252,7 +252,8 @@ Result<RestorePlan> PartitionImages::plan_base_read(
                     durable_epoch);
 }
 
-void PartitionImages::discard_source(ImageId image, std::optional<CheckpointId> checkpoint) {
+void PartitionFileIndex::discard_source(LogHistoryId image,
+                                        std::optional<CheckpointId> checkpoint) {
   if (checkpoint) {
     discard_checkpoints(*find_or_add_image(image),
                         [&](const CheckpointHeader& header) { return header.id == checkpoint; });
@@ -262,7 +263,7 @@ void PartitionImages::discard_source(ImageId image, std::optional<CheckpointId> 
   }
 }
 
-void PartitionImages::discard_segments(std::uint64_t last_segment) {
+void PartitionFileIndex::discard_segments(std::uint64_t last_segment) {
   for (std::vector<Image>* logs : {&images_, &discarded_logs_}) {
     for (Image& log : *logs) {
       std::erase_if(log.extents, [&](const LogExtent& extent) {
@@ -272,15 +273,15 @@ void PartitionImages::discard_segments(std::uint64_t last_segment) {
   }
 }
 
-void PartitionImages::discard_obsolete(Epoch durable_epoch,
-                                       const std::vector<Epoch>& restart_epochs,
-                                       std::optional<LogRetention> retention) {
+void PartitionFileIndex::discard_obsolete(Epoch durable_epoch,
+                                          const std::vector<Epoch>& restart_epochs,
+                                          std::optional<LogRetention> retention) {
   discard_lost_checkpoints(restart_epochs);
   // Until a copy is complete, the witnesses can extend only the image that it replaces.
   const auto newest_usable = std::find_if(images_.rbegin(), images_.rend(), [](const Image& image) {
     return image.find_restorable_range().has_value();
   });
-  const ImageId kept_id = newest_usable == images_.rend() ? ImageId{} : newest_usable->id;
+  const LogHistoryId kept_id = newest_usable == images_.rend() ? LogHistoryId{} : newest_usable->id;
   // An earlier image may be the only one in the group that restores the durable epoch.
   discard_images([&](const Image& image) {
     const std::optional<EpochRange> range = image.find_restorable_range();
@@ -298,7 +299,8 @@ void PartitionImages::discard_obsolete(Epoch durable_epoch,
   }
 }
 
-void PartitionImages::remove_extents(Image& image, Lsn lsn, std::optional<LogRetention> retention) {
+void PartitionFileIndex::remove_extents(Image& image, Lsn lsn,
+                                        std::optional<LogRetention> retention) {
   const auto needed = std::ranges::find_if(image.extents, [&](const LogExtent& extent) {
     return extent.last_lsn > lsn || (retention && extent.closed_epoch >= retention->epoch &&
                                      extent.location.segment >= retention->first_segment);
@@ -309,22 +311,22 @@ void PartitionImages::remove_extents(Image& image, Lsn lsn, std::optional<LogRet
   }
 }
 
-void PartitionImages::retain_discarded_logs(std::optional<LogRetention> retention) {
+void PartitionFileIndex::retain_discarded_logs(std::optional<LogRetention> retention) {
   for (Image& log : discarded_logs_) {
     remove_extents(log, std::numeric_limits<Lsn>::max(), retention);
   }
   std::erase_if(discarded_logs_, [](const Image& log) { return log.extents.empty(); });
 }
 
-void PartitionImages::discard_all() {
+void PartitionFileIndex::discard_all() {
   discard_images([](const Image&) { return true; });
 }
 
-std::vector<CheckpointHeader> PartitionImages::take_discarded_checkpoints() {
+std::vector<CheckpointHeader> PartitionFileIndex::take_discarded_checkpoints() {
   return std::exchange(discarded_checkpoints_, {});
 }
 
-std::vector<EpochRange> PartitionImages::list_restorable_ranges() const {
+std::vector<EpochRange> PartitionFileIndex::list_restorable_ranges() const {
   std::vector<EpochRange> ranges;
   for (const Image& image : images_) {
     if (const std::optional<EpochRange> range = image.find_restorable_range()) {
@@ -334,24 +336,24 @@ std::vector<EpochRange> PartitionImages::list_restorable_ranges() const {
   return ranges;
 }
 
-Epoch PartitionImages::get_closed_epoch() const {
+Epoch PartitionFileIndex::get_closed_epoch() const {
   return images_.empty() ? Epoch{} : images_.back().closed_epoch;
 }
 
-bool PartitionImages::can_restore_lsn(ImageId image, Lsn lsn) const {
+bool PartitionFileIndex::can_restore_lsn(LogHistoryId image, Lsn lsn) const {
   const auto found = std::ranges::find(images_, image, &Image::id);
   return lsn == 0 ||
          (found != images_.end() && found->make_plan({}) && found->extents.back().last_lsn >= lsn);
 }
 
-std::pair<Lsn, Lsn> PartitionImages::get_lsn_range() const {
+std::pair<Lsn, Lsn> PartitionFileIndex::get_lsn_range() const {
   if (images_.empty() || images_.back().extents.empty()) {
     return {};
   }
   return {images_.back().extents.front().first_lsn, images_.back().extents.back().last_lsn};
 }
 
-std::optional<std::uint64_t> PartitionImages::find_first_replayed_segment() const {
+std::optional<std::uint64_t> PartitionFileIndex::find_first_replayed_segment() const {
   if (images_.empty()) {
     return std::nullopt;
   }
@@ -361,7 +363,7 @@ std::optional<std::uint64_t> PartitionImages::find_first_replayed_segment() cons
   return extent == image.extents.end() ? std::nullopt : std::optional(extent->location.segment);
 }
 
-bool PartitionImages::lacks_base() const {
+bool PartitionFileIndex::lacks_base() const {
   if (images_.empty()) {
     return false;
   }
@@ -373,11 +375,11 @@ bool PartitionImages::lacks_base() const {
          });
 }
 
-std::size_t PartitionImages::count_current_checkpoints() const {
+std::size_t PartitionFileIndex::count_current_checkpoints() const {
   return images_.empty() ? 0 : images_.back().checkpoints.size();
 }
 
-std::optional<std::uint64_t> PartitionImages::find_first_segment() const {
+std::optional<std::uint64_t> PartitionFileIndex::find_first_segment() const {
   std::optional<std::uint64_t> first_segment;
   for (const std::vector<Image>* logs : {&images_, &discarded_logs_}) {
     for (const Image& log : *logs) {
@@ -390,13 +392,13 @@ std::optional<std::uint64_t> PartitionImages::find_first_segment() const {
   return first_segment;
 }
 
-std::uint64_t PartitionImages::get_data_bytes() const {
+std::uint64_t PartitionFileIndex::get_data_bytes() const {
   return images_.empty() || images_.back().checkpoints.empty()
              ? 0
              : images_.back().checkpoints.back().file_bytes;
 }
 
-std::vector<CheckpointHeader> PartitionImages::list_checkpoints() const {
+std::vector<CheckpointHeader> PartitionFileIndex::list_checkpoints() const {
   std::vector<CheckpointHeader> checkpoints;
   for (const Image& image : images_) {
     checkpoints.insert(checkpoints.end(), image.checkpoints.begin(), image.checkpoints.end());
@@ -404,19 +406,20 @@ std::vector<CheckpointHeader> PartitionImages::list_checkpoints() const {
   return checkpoints;
 }
 
-std::vector<PartitionImages::Image>::iterator PartitionImages::find_or_add_image(ImageId id) {
+std::vector<PartitionFileIndex::Image>::iterator PartitionFileIndex::find_or_add_image(
+    LogHistoryId id) {
   const auto found = std::find_if(images_.begin(), images_.end(),
                                   [&](const Image& image) { return image.id == id; });
   return found != images_.end() ? found : images_.insert(images_.end(), Image{.id = id});
 }
 
-PartitionImages::Image& PartitionImages::make_current(ImageId id) {
+PartitionFileIndex::Image& PartitionFileIndex::make_current(LogHistoryId id) {
   const auto image = find_or_add_image(id);
   std::rotate(image, image + 1, images_.end());
   return images_.back();
 }
 
-void PartitionImages::discard_lost_checkpoints(const std::vector<Epoch>& restart_epochs) {
+void PartitionFileIndex::discard_lost_checkpoints(const std::vector<Epoch>& restart_epochs) {
   for (Image& image : images_) {
     discard_checkpoints(image, [&](const CheckpointHeader& checkpoint) {
       return is_epoch_lost(restart_epochs, checkpoint.epoch);

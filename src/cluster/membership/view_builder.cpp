@@ -1,4 +1,4 @@
-#include "cluster/membership/view_draft.h"
+#include "cluster/membership/view_builder.h"
 
 #include <fmt/format.h>
 
@@ -33,89 +33,93 @@ bool would_need_arbitrator(const View& view, Member process) {
 
 }  // namespace
 
-ViewDraft::ViewDraft(const ClusterFacts& facts)
-    : facts_(facts), health_(select_connected_set(facts)), next_(facts.get_view()) {
-  next_.number = facts.get_next_view_number();
-  next_.arbitrator = facts.get_arbitrator();
+ViewBuilder::ViewBuilder(const PeerReportSet& peer_reports)
+    : peer_reports_(peer_reports),
+      health_(select_connected_set(peer_reports)),
+      next_(peer_reports.get_view()) {
+  next_.number = peer_reports.get_next_view_number();
+  next_.arbitrator = peer_reports.get_arbitrator();
 }
 
-const NodeHealth& ViewDraft::get_health(Member member) const {
+const NodeHealth& ViewBuilder::get_health(Member member) const {
   static constexpr NodeHealth kReplacedProcess{Fault::kStopped, false};
   const NodeHealth& health = health_[member.node.value];
-  return health.is_connected && facts_.find_report(member) == nullptr ? kReplacedProcess : health;
+  return health.is_connected && peer_reports_.find_report(member) == nullptr ? kReplacedProcess
+                                                                             : health;
 }
 
-bool ViewDraft::is_healthy(Member member) const {
+bool ViewBuilder::is_healthy(Member member) const {
   const NodeHealth& health = get_health(member);
   return health.is_connected && health.fault == Fault::kNone &&
-         !facts_.find_report(member)->is_draining &&
+         !peer_reports_.find_report(member)->is_draining &&
          next_.topology.nodes[member.node.value].stage == NodeStage::kActive;
 }
 
-bool ViewDraft::can_store_log(Member member) const {
-  const NodeReport* report = facts_.find_report(member);
+bool ViewBuilder::can_store_log(Member member) const {
+  const NodeReport* report = peer_reports_.find_report(member);
   return is_healthy(member) && !report->has_bad_disk && !report->cannot_sync_votes &&
          !report->replication.has_bad_witness_disk;
 }
 
-bool ViewDraft::is_slow(Member member) const {
-  const NodeReport* report = facts_.find_report(member);
+bool ViewBuilder::is_slow(Member member) const {
+  const NodeReport* report = peer_reports_.find_report(member);
   return report != nullptr && (report->has_slow_link || get_health(member).fault == Fault::kSlow);
 }
 
-bool ViewDraft::has_connected(const std::vector<Member>& members) const {
+bool ViewBuilder::has_connected(const std::vector<Member>& members) const {
   return std::ranges::any_of(members,
                              [&](Member member) { return get_health(member).is_connected; });
 }
 
-bool ViewDraft::is_arbitrator_resigning() const {
-  const NodeReport* report = facts_.find_report(next_.arbitrator);
+bool ViewBuilder::is_arbitrator_resigning() const {
+  const NodeReport* report = peer_reports_.find_report(next_.arbitrator);
   return report != nullptr && report->is_draining;
 }
 
-bool ViewDraft::may_be_working(Member member) const {
+bool ViewBuilder::may_be_working(Member member) const {
   if (is_connected(member)) {
     return true;
   }
   if (member.node == kArbitratorId || !is_live_process(next_, member) ||
-      facts_.has_lost_memory(member)) {
+      peer_reports_.has_lost_memory(member)) {
     return false;
   }
-  const std::vector<Member> ack_set = facts_.get_view().get_group(member.node).get_ack_set();
+  const std::vector<Member> ack_set = peer_reports_.get_view().get_group(member.node).get_ack_set();
   return !has_connected(ack_set) || std::ranges::any_of(ack_set, [&](Member other) {
-    return is_connected(other) && !facts_.is_link_broken(other.node, member.node);
+    return is_connected(other) && !peer_reports_.is_link_broken(other.node, member.node);
   });
 }
 
-bool ViewDraft::is_admissible(Member process) const {
-  const NodeReport* report = facts_.find_report(process);
+bool ViewBuilder::is_admissible(Member process) const {
+  const NodeReport* report = peer_reports_.find_report(process);
   if (report == nullptr || report->has_bad_disk || report->is_draining ||
-      !facts_.is_known_to_every_recovery(process.node)) {
+      !peer_reports_.is_known_to_every_recovery(process.node)) {
     return false;
   }
   // The recovery that ends a declaration trusts the disks of live nodes, and needs one in each
   // group.
-  if (const View& view = facts_.get_view();
+  if (const View& view = peer_reports_.get_view();
       view.is_discarding_epochs &&
-      !(report->has_only_kept_history && facts_.lacks_working_disk(view.get_group(process.node)))) {
+      !(report->has_only_kept_history &&
+        peer_reports_.lacks_working_disk(view.get_group(process.node)))) {
     return false;
   }
   if (next_.get_group(process.node).has_ack_set() &&
-      std::ranges::any_of(facts_.list_returning_replicas(), [&](NodeId replica) {
-        return facts_.is_link_broken(process.node, replica);
+      std::ranges::any_of(peer_reports_.list_returning_replicas(), [&](NodeId replica) {
+        return peer_reports_.is_link_broken(process.node, replica);
       })) {
     return false;
   }
-  std::vector<Member> partners = list_live_nodes(facts_.get_view());
+  std::vector<Member> partners = list_live_nodes(peer_reports_.get_view());
   if (would_need_arbitrator(next_, process)) {
     partners.push_back(next_.arbitrator);
   }
   return std::ranges::none_of(partners, [&](Member partner) {
-    return may_be_working(partner) && facts_.is_link_broken(process.node, partner.node);
+    return may_be_working(partner) && peer_reports_.is_link_broken(process.node, partner.node);
   });
 }
 
-void ViewDraft::make_live(Member member, std::string_view action) {
+void ViewBuilder::make_live(Member member, std::string_view action) {
   GroupView& group = next_.groups[next_.topology.get_group(member.node).value];
   std::erase_if(group.suspended, [&](Member other) { return other.node == member.node; });
   group.live.insert(std::ranges::upper_bound(group.live, member), member);
@@ -123,17 +127,18 @@ void ViewDraft::make_live(Member member, std::string_view action) {
   add_cause(fmt::format("{} node {}", action, member.node));
 }
 
-void ViewDraft::mark_connected(Member member) {
-  TESSDB_CHECK(facts_.find_report(member) != nullptr, "node {} has not answered", member.node);
+void ViewBuilder::mark_connected(Member member) {
+  TESSDB_CHECK(peer_reports_.find_report(member) != nullptr, "node {} has not answered",
+               member.node);
   health_[member.node.value] = {Fault::kNone, true};
 }
 
-Proposal ViewDraft::take_proposal() {
-  record_former_replicas(facts_.get_view(), next_);
+Proposal ViewBuilder::take_proposal() {
+  record_former_replicas(peer_reports_.get_view(), next_);
   TESSDB_CHECK(is_well_formed(next_), "planned the groups {}", format_groups(next_));
   TESSDB_CHECK(are_ack_sets_safe(next_), "planned an unsafe ack set in {}", format_groups(next_));
-  for (std::size_t index = 0; index < facts_.get_view().groups.size(); ++index) {
-    check_group_change(facts_.get_view().groups[index], next_.groups[index], next_.number);
+  for (std::size_t index = 0; index < peer_reports_.get_view().groups.size(); ++index) {
+    check_group_change(peer_reports_.get_view().groups[index], next_.groups[index], next_.number);
   }
   return {std::move(next_), fmt::format("{}", fmt::join(causes_, "; "))};
 }

@@ -10,12 +10,12 @@ namespace tessdb {
 // Collects the messages between primaries that access rows or running transactions, so that their
 // cache misses overlap. Commits are handled first: they release locks that the others may need, and
 // their code stays in the instruction cache. The others are handled in arrival order.
-class StepWindow {
+class MessagePrefetchBatch {
  public:
   // Returns false if `message` has another type or is malformed. Its payload must stay valid until
-  // handle_messages. Handles the messages if the window is full.
+  // handle_messages. Handles the messages if the batch is full.
   bool add_message(PartitionServer& server, const Message& message);
-  // Leaves the window empty.
+  // Leaves the batch empty.
   void handle_messages();
   // Declines the messages for `server`, which is about to be destroyed.
   void remove_server(const PartitionServer& server, WorkerEnvironment& environment);
@@ -29,7 +29,7 @@ class StepWindow {
         : server(&receiver), message(type) {}
 
     PartitionServer* server;
-    std::variant<Handoff, Resolution, StepRequest, Vote> message;
+    std::variant<Handoff, Resolution, ParticipantRequest, Vote> message;
   };
 
   template <typename M>

@@ -20,7 +20,7 @@ struct LogExtent {
 
 // The files from which one partition is restored.
 struct RestorePlan {
-  std::optional<ImageId> image;  // std::nullopt restores the empty log.
+  std::optional<LogHistoryId> image;  // std::nullopt restores the empty log.
   std::optional<CheckpointHeader> checkpoint;
   std::vector<LogExtent> extents;
   // Replay ends with the first record that closes this epoch or a later one. That record has the
@@ -44,7 +44,7 @@ struct SealedLogEnd {
 
 // The index of one partition's synced files. It decides what they restore and which of them are
 // obsolete. Performs no I/O.
-class PartitionImages {
+class PartitionFileIndex {
  public:
   // Adds a synced entry, and makes its image the current one.
   void add_entry(const LogEntry& entry, EntryLocation location);
@@ -56,7 +56,7 @@ class PartitionImages {
                                    std::optional<SealedLogEnd> sealed_end = std::nullopt);
   // Plans the restore of `restart_epoch` from `image`, which may have records of the next
   // generation.
-  [[nodiscard]] Result<RestorePlan> plan_continued_restore(ImageId image,
+  [[nodiscard]] Result<RestorePlan> plan_continued_restore(LogHistoryId image,
                                                            Epoch restart_epoch) const;
   // Plans a read of the current image's log from the record at `position`, so that the reader can
   // compare it. A checkpoint that starts there replaces that record. Returns kNotFound without
@@ -72,7 +72,7 @@ class PartitionImages {
   [[nodiscard]] Result<RestorePlan> plan_base_read(Epoch durable_epoch,
                                                    const std::vector<Epoch>& restart_epochs) const;
   // Removes a source that could not be read: `checkpoint` if it is given, or else all of `image`.
-  void discard_source(ImageId image, std::optional<CheckpointId> checkpoint);
+  void discard_source(LogHistoryId image, std::optional<CheckpointId> checkpoint);
   // Removes the records of the segments up to `last_segment`.
   void discard_segments(std::uint64_t last_segment);
   // Removes what is needed neither for `durable_epoch` or a later epoch, nor for a rejoin or for
@@ -98,7 +98,7 @@ class PartitionImages {
   // Returns the last epoch closed in the current image.
   [[nodiscard]] Epoch get_closed_epoch() const;
   // Returns true if a restore of `image` reaches `lsn`. That of LSN 0 needs no file.
-  [[nodiscard]] bool can_restore_lsn(ImageId image, Lsn lsn) const;
+  [[nodiscard]] bool can_restore_lsn(LogHistoryId image, Lsn lsn) const;
   // Returns the first and the last LSN of the current image, or zeros.
   [[nodiscard]] std::pair<Lsn, Lsn> get_lsn_range() const;
   // Returns the first segment that a restore may read.
@@ -113,7 +113,7 @@ class PartitionImages {
 
  private:
   struct Image {
-    ImageId id;
+    LogHistoryId id;
     std::uint32_t generation = 0;  // Of the last entry.
     // It may exceed the last close record after a recovery replaced records, but only by lost
     // epochs.
@@ -131,8 +131,8 @@ class PartitionImages {
     [[nodiscard]] Image copy_prefix(Lsn lsn) const;
   };
 
-  std::vector<Image>::iterator find_or_add_image(ImageId id);
-  Image& make_current(ImageId id);
+  std::vector<Image>::iterator find_or_add_image(LogHistoryId id);
+  Image& make_current(LogHistoryId id);
   template <typename Predicate>
   void discard_checkpoints(Image& image, Predicate predicate);
   template <typename Predicate>

@@ -8,12 +8,12 @@
 namespace tessdb {
 
 // The successor of a view while the steps of the planner change it, and their causes.
-class ViewDraft {
+class ViewBuilder {
  public:
-  // `facts` must outlive the draft.
-  explicit ViewDraft(const ClusterFacts& facts);
+  // `peer_reports` must outlive the builder.
+  explicit ViewBuilder(const PeerReportSet& peer_reports);
 
-  [[nodiscard]] const ClusterFacts& get_facts() const { return facts_; }
+  [[nodiscard]] const PeerReportSet& get_peer_reports() const { return peer_reports_; }
   [[nodiscard]] const View& get_next_view() const { return next_; }
   View& get_next_view() { return next_; }
 
@@ -49,7 +49,7 @@ class ViewDraft {
   Proposal take_proposal();
 
  private:
-  const ClusterFacts& facts_;
+  const PeerReportSet& peer_reports_;
   std::vector<NodeHealth> health_;
   View next_;
   std::vector<std::string> causes_;

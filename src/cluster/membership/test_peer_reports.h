@@ -8,9 +8,9 @@
 namespace tessdb {
 
 // A view, and processes that all answer and are healthy until a test changes that.
-class TestFacts {
+class TestPeerReports {
  public:
-  TestFacts(std::uint16_t group_count, std::uint16_t replica_count)
+  TestPeerReports(std::uint16_t group_count, std::uint16_t replica_count)
       : processes_(group_count * replica_count + 1) {
     std::vector<Member> members;
     for (NodeId node; node.value < processes_.size(); ++node.value) {
@@ -91,8 +91,8 @@ class TestFacts {
     get_replication(node).log_state = state;
   }
 
-  [[nodiscard]] ClusterFacts collect_facts(std::uint16_t proposer = 1) const {
-    std::vector<NodeFacts> nodes;
+  [[nodiscard]] PeerReportSet collect_peer_reports(std::uint16_t proposer = 1) const {
+    std::vector<PeerState> nodes;
     for (NodeId node; node.value < processes_.size(); ++node.value) {
       const Process& process = processes_[node.value];
       const Member* listed = find_member(view_, node);
@@ -107,7 +107,7 @@ class TestFacts {
 
   // Plans and installs the next view. Returns its groups, or "unchanged".
   std::string change_view(std::uint16_t proposer = 1) {
-    const std::optional<Proposal> proposal = plan_view(collect_facts(proposer));
+    const std::optional<Proposal> proposal = plan_view(collect_peer_reports(proposer));
     if (!proposal) {
       return "unchanged";
     }

@@ -1,4 +1,4 @@
-#include "cluster/durability/partition_images.h"
+#include "cluster/durability/partition_file_index.h"
 
 #include <gmock/gmock.h>
 
@@ -9,24 +9,24 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
-constexpr ImageId kOriginal{1};
-constexpr ImageId kCopy{2};
+constexpr LogHistoryId kOriginal{1};
+constexpr LogHistoryId kCopy{2};
 
-class PartitionImagesTest : public testing::Test {
+class PartitionFileIndexTest : public testing::Test {
  protected:
   // The original image has ten records in each of the epochs 1.1 to 1.4.
-  PartitionImagesTest() {
+  PartitionFileIndexTest() {
     for (std::uint64_t number = 1; number <= 4; ++number) {
       add_entry(kOriginal, 10 * number - 9, 10 * number, {1, number});
     }
   }
 
   // Each entry has its own segment.
-  void add_entry(ImageId image, Lsn first_lsn, Lsn last_lsn, Epoch closed) {
+  void add_entry(LogHistoryId image, Lsn first_lsn, Lsn last_lsn, Epoch closed) {
     images_.add_entry({{}, image, closed.generation, first_lsn, last_lsn, closed},
                       {.segment = ++segment_count_});
   }
-  void add_checkpoint(ImageId image, Lsn start_lsn, Epoch epoch) {
+  void add_checkpoint(LogHistoryId image, Lsn start_lsn, Epoch epoch) {
     images_.add_checkpoint({{}, {start_lsn}, image, {{}, start_lsn}, start_lsn + 2, epoch});
   }
   std::vector<std::pair<Lsn, Lsn>> plan_recovery(const std::vector<Epoch>& restart_epochs) {
@@ -39,11 +39,11 @@ class PartitionImagesTest : public testing::Test {
     return lsn_ranges;
   }
 
-  PartitionImages images_;
+  PartitionFileIndex images_;
   std::uint64_t segment_count_ = 0;
 };
 
-TEST_F(PartitionImagesTest, KeepsOlderFilesUntilTheCheckpointEpochIsDurable) {
+TEST_F(PartitionFileIndexTest, KeepsOlderFilesUntilTheCheckpointEpochIsDurable) {
   add_checkpoint(kOriginal, 25, {1, 3});
   images_.discard_obsolete({1, 2}, {});
   EXPECT_EQ(images_.find_first_segment(), 1);
@@ -53,7 +53,7 @@ TEST_F(PartitionImagesTest, KeepsOlderFilesUntilTheCheckpointEpochIsDurable) {
   EXPECT_THAT(images_.take_discarded_checkpoints(), IsEmpty());
 }
 
-TEST_F(PartitionImagesTest, RetainsTheLogOfAReaderWithinTheSegmentLimit) {
+TEST_F(PartitionFileIndexTest, RetainsTheLogOfAReaderWithinTheSegmentLimit) {
   add_checkpoint(kOriginal, 35, {1, 4});
   images_.discard_obsolete({1, 4}, {}, LogRetention{{1, 2}, 1});
   EXPECT_THAT(images_.get_lsn_range(), Pair(11, 40));
@@ -68,7 +68,7 @@ TEST_F(PartitionImagesTest, RetainsTheLogOfAReaderWithinTheSegmentLimit) {
   EXPECT_THAT(images_.get_lsn_range(), Pair(31, 40));
 }
 
-TEST_F(PartitionImagesTest, BaseImageOfAReaderHasNoEpochThatIsNotDurable) {
+TEST_F(PartitionFileIndexTest, BaseImageOfAReaderHasNoEpochThatIsNotDurable) {
   add_checkpoint(kOriginal, 15, {1, 2});
   add_checkpoint(kOriginal, 34, {1, 4});
   EXPECT_EQ(images_.plan_base_read({1, 1}, {})->checkpoint, std::nullopt);
@@ -78,7 +78,7 @@ TEST_F(PartitionImagesTest, BaseImageOfAReaderHasNoEpochThatIsNotDurable) {
   EXPECT_EQ(images_.plan_base_read({2, 5}, {{1, 3}}).get_code(), ErrorCode::kUnavailable);
 }
 
-TEST_F(PartitionImagesTest, SealEndsTheLogOfAnEarlierGenerationOnly) {
+TEST_F(PartitionFileIndexTest, SealEndsTheLogOfAnEarlierGenerationOnly) {
   add_checkpoint(kOriginal, 15, {1, 2});
   add_checkpoint(kOriginal, 34, {1, 4});
   const SealedLogEnd seal{.generation = 1, .lsn = 35};
@@ -90,7 +90,7 @@ TEST_F(PartitionImagesTest, SealEndsTheLogOfAnEarlierGenerationOnly) {
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {}, seal)->extents.back().last_lsn, 40);
 }
 
-TEST_F(PartitionImagesTest, CheckpointThatARestoreSkipsNeverBecomesTheBase) {
+TEST_F(PartitionFileIndexTest, CheckpointThatARestoreSkipsNeverBecomesTheBase) {
   add_checkpoint(kOriginal, 15, {1, 2});
   add_checkpoint(kOriginal, 39, {1, 5});  // The process ended before the log reached its end.
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {})->checkpoint.value().start.lsn, 15);
@@ -100,7 +100,7 @@ TEST_F(PartitionImagesTest, CheckpointThatARestoreSkipsNeverBecomesTheBase) {
   EXPECT_THAT(images_.list_restorable_ranges(), ElementsAre(EpochRange{{1, 2}, {1, 6}}));
 }
 
-TEST_F(PartitionImagesTest, NeverUsesACheckpointOfALostEpoch) {
+TEST_F(PartitionFileIndexTest, NeverUsesACheckpointOfALostEpoch) {
   add_entry(kOriginal, 16, 50, {2, 9});
   add_checkpoint(kOriginal, 25, {1, 3});  // A power loss undid its removal.
   EXPECT_THAT(plan_recovery({{1, 2}, {2, 9}}),
@@ -108,7 +108,7 @@ TEST_F(PartitionImagesTest, NeverUsesACheckpointOfALostEpoch) {
   EXPECT_EQ(images_.take_discarded_checkpoints().size(), 1);
 }
 
-TEST_F(PartitionImagesTest, RejoinStopsAtTheEndOfTheImagesGeneration) {
+TEST_F(PartitionFileIndexTest, RejoinStopsAtTheEndOfTheImagesGeneration) {
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {})->stop_epoch, std::nullopt);
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {{1, 2}, {2, 4}})->stop_epoch,
             (Epoch{1, 2}));
@@ -117,7 +117,7 @@ TEST_F(PartitionImagesTest, RejoinStopsAtTheEndOfTheImagesGeneration) {
   EXPECT_FALSE(images_.plan_restore(RestoreTarget::kRestartEpoch, {{1, 2}, {2, 1}}).is_ok());
 }
 
-TEST_F(PartitionImagesTest, KeepsTheOldImageDuringACopyWhileItRestoresTheDurableEpoch) {
+TEST_F(PartitionFileIndexTest, KeepsTheOldImageDuringACopyWhileItRestoresTheDurableEpoch) {
   add_entry(kCopy, 71, 80, {1, 8});
   EXPECT_TRUE(images_.lacks_base());
   images_.discard_obsolete({1, 4}, {});
@@ -129,20 +129,20 @@ TEST_F(PartitionImagesTest, KeepsTheOldImageDuringACopyWhileItRestoresTheDurable
   EXPECT_THAT(images_.list_restorable_ranges(), ElementsAre(EpochRange{{1, 9}, {1, 9}}));
 }
 
-TEST_F(PartitionImagesTest, KeepsTheOldImageUntilTheCopyIsComplete) {
+TEST_F(PartitionFileIndexTest, KeepsTheOldImageUntilTheCopyIsComplete) {
   add_entry(kCopy, 71, 80, {1, 8});
   images_.discard_obsolete({1, 7}, {});
   EXPECT_THAT(images_.list_restorable_ranges(), ElementsAre(EpochRange{{}, {1, 4}}));
 }
 
-TEST_F(PartitionImagesTest, RejoinSkipsAnIncompleteCopy) {
+TEST_F(PartitionFileIndexTest, RejoinSkipsAnIncompleteCopy) {
   add_entry(kCopy, 71, 80, {1, 8});
   EXPECT_EQ(images_.plan_restore(RestoreTarget::kEndOfLog, {})->image, kOriginal);
   images_.discard_obsolete({1, 20}, {});
   EXPECT_EQ(images_.get_closed_epoch(), (Epoch{1, 4}));
 }
 
-TEST_F(PartitionImagesTest, FallsBackFromDamagedSources) {
+TEST_F(PartitionFileIndexTest, FallsBackFromDamagedSources) {
   add_checkpoint(kOriginal, 15, {1, 2});
   add_checkpoint(kOriginal, 35, {1, 4});
   EXPECT_THAT(plan_recovery({{1, 4}}), ElementsAre(Pair(31, 40)));

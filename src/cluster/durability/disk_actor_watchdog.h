@@ -6,16 +6,16 @@
 
 namespace tessdb {
 
-// Control thread to a checkpoint lane, which returns it.
-struct DiskLaneProbe {
+// Control thread to a checkpoint actor, which returns it.
+struct DiskActorProbe {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 52);
 };
 
-// Detects a checkpoint lane that is blocked in a file operation. These lanes read the files of a
+// Detects a checkpoint actor that is blocked in a file operation. These actors read the files of a
 // restore, which has no other timeout.
-class DiskLaneWatchdog {
+class DiskActorWatchdog {
  public:
-  explicit DiskLaneWatchdog(const ActorContext& context) : context_(context) {}
+  explicit DiskActorWatchdog(const ActorContext& context) : context_(context) {}
 
   void handle_message(const Message& message);
   // Sends the probes that are due. Returns true if one has been unanswered for disk_timeout.
@@ -23,7 +23,7 @@ class DiskLaneWatchdog {
 
  private:
   ActorContext context_;
-  std::map<Lane, TimePoint> probe_times_;  // Of the unanswered probes.
+  std::map<ActorIndex, TimePoint> probe_times_;  // Of the unanswered probes.
   TimePoint next_probe_time_ = TimePoint::min();
 };
 
