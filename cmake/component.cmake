@@ -1,3 +1,6 @@
+# Debug information is 85% of each test program, and CI keeps those of four presets.
+set(test_link_options LINKER:--compress-debug-sections=zlib)
+
 # Defines the targets of the component in the current directory:
 #   tessdb_NAME   static library of every source that is not listed below
 #   NAME_test     one GoogleTest program of all *_test.cpp files
@@ -23,6 +26,7 @@ function(tessdb_add_component name)
     add_executable(${name}_test ${test_sources})
     # Optimizing test bodies costs more compile time than it saves in run time.
     target_compile_options(${name}_test PRIVATE -O0)
+    target_link_options(${name}_test PRIVATE ${test_link_options})
     target_link_libraries(${name}_test PRIVATE tessdb_${name} ${ARG_TEST_DEPENDS} GTest::gmock_main)
     if(NOT ARG_TEST_SHARDS)
       add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
@@ -34,7 +38,7 @@ function(tessdb_add_component name)
       set_tests_properties(${tests} PROPERTIES LABELS simulation)
     endif()
   endif()
-  if(TESSDB_BUILD_TESTS)
+  if(TESSDB_BUILD_TESTS AND NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
     tessdb_add_programs("${benchmark_sources}" tessdb_${name} ${ARG_TEST_DEPENDS}
                         benchmark::benchmark_main)
   endif()
@@ -68,6 +72,7 @@ function(tessdb_add_programs sources)
   foreach(source IN LISTS sources)
     cmake_path(GET source STEM program)
     add_executable(${program} ${source})
+    target_link_options(${program} PRIVATE ${test_link_options})
     target_link_libraries(${program} PRIVATE ${ARGN})
   endforeach()
 endfunction()

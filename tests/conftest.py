@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import shutil
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,8 @@ from harness.programs import PROJECT_DIRECTORY, read_log_tail
 # By default, TSan changes only the exit code, which a killed process does not have.
 os.environ.setdefault(
     "TSAN_OPTIONS", f"halt_on_error=1 suppressions={PROJECT_DIRECTORY}/tests/tsan_suppressions.txt")
+
+HAS_FAILED = pytest.StashKey[bool]()
 
 
 def pytest_addoption(parser):
@@ -38,13 +41,18 @@ def exclusive_cores(pytestconfig):
 
 
 @pytest.fixture
-def remove_shared_memory(tmp_path):
-    """Remove the files of killed processes that no Cluster has started."""
-    yield
+def tmp_path(tmp_path, request):
+    """Delete the directory unless the test has failed. pytest would keep it for three sessions.
+
+    Always delete the files in /dev/shm of killed processes that no Cluster has started.
+    """
+    yield tmp_path
     for directory, _, names in os.walk(tmp_path):
         if any(name.startswith("voter") for name in names):
             for path in list_shared_memory(Path(directory)):
                 path.unlink(missing_ok=True)
+    if not request.node.stash.get(HAS_FAILED, False):
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture
@@ -136,6 +144,8 @@ def pytest_unconfigure(config):
 def pytest_runtest_makereport(item):
     """Add the end of each process log to the report of a failed test."""
     report = (yield).get_result()
+    if report.failed:
+        item.stash[HAS_FAILED] = True
     if report.failed and "tmp_path" in (item.funcargs or {}):
         for path in sorted(item.funcargs["tmp_path"].glob("*/*.log")):
             report.sections.append((str(path), read_log_tail(path, 15)))

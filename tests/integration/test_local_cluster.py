@@ -15,8 +15,6 @@ from harness.power import LoopDisk, can_mount_images
 from harness.programs import TESSDB, kill_program, run_program, start_program
 from harness.waiting import wait_until
 
-pytestmark = pytest.mark.usefixtures("remove_shared_memory")
-
 
 class LocalCluster:
     def __init__(self, directory, base_port):

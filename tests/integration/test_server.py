@@ -9,8 +9,6 @@ import pytest
 from harness.cluster import ARBITRATOR
 from harness.programs import TESSDB, run_program
 
-pytestmark = pytest.mark.usefixtures("remove_shared_memory")
-
 
 def get_start_error(config_path, node_id=1):
     result = run_program([TESSDB, "node", "--config", config_path, "--node", node_id], check=False,

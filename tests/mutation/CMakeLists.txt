@@ -27,6 +27,7 @@ function(tessdb_add_mutant name)
   string(REGEX MATCH "^((cluster|engine)/)?[a-z_]+" component ${ARG_SOURCE})
   set_source_files_properties(${source} DIRECTORY ${PROJECT_SOURCE_DIR}/src/${component}
                               PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  target_link_options(mutant_${name} PRIVATE LINKER:--strip-debug)
   target_link_libraries(mutant_${name} PRIVATE tessdb_sim)
   add_dependencies(mutants mutant_${name})
   set(job_count 1)
