@@ -38,3 +38,15 @@ The results of clang-tidy and Spin are not cached: neither is on the critical pa
 
 On 3346ab7, `.ci/run` took 21 minutes on 32 cores, although a part of the compiler cache was cold and 6,000 seeds ran beside it: 4.6 minutes for the sanitizer builds and their
 first tests, 7.2 for the sanitized pytest runs and the fuzzers, 6.7 for pytest, and 2 for the `timing` tests and the demo.
+
+## Disk use
+
+A full disk failed one run. `build/check` had 2.5 GB without the mutants, and 85% of each program was debug information.
+
+| Change | Effect |
+|---|---|
+| Test programs, microbenchmarks and fuzzers have compressed debug sections | Each is 40% of its size. `tessdb` has none, because TSan reads them while it runs, to match suppressions |
+| Thin archives | 0.3 GB less in `build/check`, which has 1.7 GB with both changes |
+| Mutants have no debug information | About 60 MB less for each of 16 |
+| The sanitizer presets build no microbenchmarks | No test ran them |
+| A test that passes deletes its directory | pytest kept those of three sessions |

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs missing packages and builds the Debian package build/release/tessdb_VERSION_ARCH.deb.
+# Installs missing packages and builds three Debian packages in build/release: tessdb (the server and
+# its commands), libtessdbMAJOR.MINOR (the client library) and libtessdb-dev (its headers).
 #
 # Usage: scripts/package.sh
 source "$(dirname "$0")/common.sh"
