@@ -29,7 +29,7 @@ Status check_unique_index(Client& client, const std::string& table,
   program.read(table, by_unique_key(unique_key, {parameter(0)}))
       .returning_columns({primary_key_column});
   const PreparedTransaction lookup(program);
-  CallWindow window(client, 2048);
+  CallWindow window(client, 8192);
   const auto look_up_row = [&](std::span<const ValueView> row) {
     window.begin_call();
     client.execute_async(
