@@ -142,3 +142,17 @@ Two questions that one machine cannot answer, since one copy of the data is larg
 1. Do 48 machines of 8 cores hold 100 million devices at 1,000,000 `charging` tx/s for 10 minutes, through a kill, a pause and a replaced node? How long do the load, a rejoin and a restart
    of all take? Fewer nodes do not fit: each has a disk of about 24 GB, and needs twice its data plus 2.1 GiB.
 2. At saturation, does a node of 96 complete 80% of what a node of 6 does?
+
+### First attempt: the load collapsed
+
+48 hosts of 8 cores and 4 workers, so 384 partitions. These hosts were oversubscribed: the hypervisor withheld 14% of all cores from the median host and 35 to 57% from the worst ten, whose links then
+carried 10 to 20 MB/s instead of 100.
+
+| Loaders | Settings | Result |
+|---|---|---|
+| 20 | Default | 270 views in 70 s, a durable epoch 14 s old, and 50 MiB on each node. The cluster recovered when the loaders stopped |
+| 5 | Membership timeouts of 0.5 to 2 s | 57 views in 60 s and 100 MiB on each node, while each loader sent 100 to 150 MB/s |
+| 1 | Default | 200 views in 60 s, and hardly any progress |
+
+A loader kept two batches of up to 1 MiB in flight for each partition, which is 768 MB. Heartbeats waited behind them, each suspension added the traffic of two witnesses, and each refusal or new view
+made the loader send its batches again. **A wrong guess:** longer timeouts and fewer loaders would be enough.
