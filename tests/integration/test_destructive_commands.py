@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -10,6 +11,8 @@ from harness.cluster import ARBITRATOR, STABLE_VIEW_SETTINGS
 from harness.network import Network, can_create_namespaces
 from harness.programs import kill_program, run_program, start_program
 from harness.waiting import wait_until
+
+CONTROL_TIMEOUT_SECONDS = 0.4  # The default of membership.control_timeout.
 
 
 def get_error(cluster, *arguments, host=None, **options):
@@ -147,7 +150,11 @@ def test_declaration_asks_again_if_an_outdated_node_reports_its_disk_later(start
     wait_until(lambda: "for a cluster recovery" in cluster.get_log_path(other_live).read_text(),
                "the fence")
     cluster.kill_nodes(leader)
-    cluster.wait_for_status(lambda status: "no quorum" in str(status["blocked"]), "the wait")
+    # Until the leader's last reply expires, `other_live` may request a fence, and repeat the
+    # arbitrator's reason. The leader's peer would then report its disk before the first prompt.
+    time.sleep(CONTROL_TIMEOUT_SECONDS)
+    cluster.wait_for_status(lambda status: "no quorum" in status["nodes"][other_live - 1]["reason"],
+                            "the wait")
     cluster.start_nodes(leader - 1)
     cluster.wait_for_status(lambda status: (status["blocked"] or {}).get("command"), "the advice")
     result = cluster.run_command("cluster", "declare-stopped", "--node", f"{other_absent},{leader}",
