@@ -50,6 +50,8 @@ class ClusterMonitor {
   // Call it when the process of `node` has exited without an error. After an orderly exit, it
   // counts as a survivor while the view lists it.
   void record_exit(NodeId node);
+  // Returns true if the view lists `member`, and it has ended by an orderly exit.
+  [[nodiscard]] bool has_exited(Member member) const { return exited_processes_.contains(member); }
   // From now on, no successor on `node` is required to restore the logs of an exit.
   void record_disk_fault(NodeId node) { faulty_disks_.insert(node); }
 

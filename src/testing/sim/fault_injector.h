@@ -111,6 +111,12 @@ class FaultInjector {
   Status check_service_without_peers(std::vector<NodeId> survivors);
   // Requires the cluster to serve, or to name the nodes that it waits for.
   Status check_wait_reason();
+  // Returns true if the arbitrator has released the absent voters and exited, so that
+  // `erased_nodes` are a quorum. Only the operator can rule out a view that they alone knew.
+  [[nodiscard]] bool has_exit_left_erased_quorum(const std::vector<NodeId>& erased_nodes) const;
+  // Declares `erased_nodes` stopped, and requires that every acknowledged commit survives.
+  Status check_takeover_by_declaration(const std::vector<NodeId>& survivors,
+                                       const std::vector<NodeId>& erased_nodes);
   // Stops all processes, starts them again, and runs until shortly after the recovery.
   void start_recovery();
   bool reserve_disk_damage(NodeId target);

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/durability/epoch_messages.h"
+#include "cluster/membership/quorum.h"
 #include "common/errors.h"
 #include "testing/sim/fault_injector.h"
 #include "testing/sim/transient_faults.h"
@@ -52,14 +53,20 @@ Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
     *has_stopped |= announcement && announcement->announced.generation == generation &&
                     announcement->stop_phase >= StopPhase::kStopped;
   });
+  std::vector<NodeId> erased_nodes;
   for (const NodeId survivor : survivors) {
     for (const NodeId peer : crash_peers(survivor)) {
       simulation_.get_disk(peer).set_image({});
+      erased_nodes.push_back(peer);
     }
   }
   ++counters_["sim_takeover_checks_total"];
   cluster_.end_faults();
-  TESSDB_RETURN_IF_ERROR(cluster_.wait_until_healthy());
+  if (const Status status = cluster_.wait_until_healthy(); !status.is_ok()) {
+    return has_exit_left_erased_quorum(erased_nodes)
+               ? check_takeover_by_declaration(survivors, erased_nodes)
+               : status;
+  }
   if (*has_stopped && monitor_.get_view().get_generation() == generation + 1) {
     // The start after a clean stop is a recovery, which must keep every acknowledged commit.
     cluster_.require_durability(generation);
@@ -69,6 +76,24 @@ Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
   return monitor_.get_view().get_generation() == generation
              ? Status()
              : Status(ErrorCode::kFailedPrecondition, "P1: the takeover caused a cluster recovery");
+}
+
+bool FaultInjector::has_exit_left_erased_quorum(const std::vector<NodeId>& erased_nodes) const {
+  const View& view = monitor_.get_view();
+  return is_arbitrator_witness(view) && view.absent_voters.empty() &&
+         monitor_.has_exited(view.arbitrator) && get_quorum_value(view, [&](Member voter) {
+           return std::ranges::count(erased_nodes, voter.node) > 0;
+         });
+}
+
+Status FaultInjector::check_takeover_by_declaration(const std::vector<NodeId>& survivors,
+                                                    const std::vector<NodeId>& erased_nodes) {
+  TESSDB_RETURN_IF_ERROR(check_wait_reason());
+  cluster_.require_durability(monitor_.get_view().get_generation());
+  ++counters_["sim_takeover_declarations_total"];
+  TESSDB_RETURN_IF_ERROR(cluster_.get_operator().run_command(
+      survivors.front(), DeclareStoppedCommand{erased_nodes}, 30s));
+  return cluster_.wait_until_healthy();
 }
 
 void FaultInjector::start_recovery() {
