@@ -107,7 +107,7 @@ void ControlDurability::install_view(const View& view, TimePoint now) {
   if (const Member* leader = find_member(view, view.leader);
       !has_view() || !view_.topology.is_member(view.leader) || leader == nullptr ||
       !contains_member(view_.get_group(view.leader).get_replicas(), *leader)) {
-    min_stop_view_ = view.number;
+    min_stop_view_ = std::max(min_stop_view_, view.number);
   }
   view_ = view;
   set_placement(view);
@@ -217,6 +217,10 @@ void ControlDurability::handle_announcement(EpochAnnouncement announcement, Time
   known_.watermark = std::max(known_.watermark, announcement.watermark);
   known_.durable = std::max(known_.durable, announcement.durable);
   subscriptions_.merge(announcement.subscriptions);
+  if (announcement.stop_phase == StopPhase::kRunning) {
+    // This node may have skipped the view that has cancelled its stop.
+    min_stop_view_ = std::max(min_stop_view_, announcement.stop_view);
+  }
   enter_stop_phase(announcement.stop_phase, announcement.stop_view, now);
   extend_announcement_deadline(now);
   needs_watermark_sync_ = true;
@@ -303,7 +307,8 @@ void ControlDurability::announce_epoch(EpochLeader& leader, TimePoint now) {
     announcement.watermark = known_.watermark;
     announcement.durable = known_.durable;
   }
-  announcement.stop_view = view_.number;
+  announcement.stop_view =
+      announcement.stop_phase == StopPhase::kRunning ? min_stop_view_ : view_.number;
   announcement.subscriptions = subscriptions_;
   announcement.interval_nanoseconds = settings_.epoch_interval / 1ns;
   for (const NodeId node : view_.topology.list_members()) {

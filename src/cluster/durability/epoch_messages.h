@@ -53,7 +53,9 @@ struct EpochAnnouncement {
   std::vector<std::pair<GroupId, Term>> covered_groups;
   std::vector<SlowGroup> slow_groups;
   std::int64_t interval_nanoseconds = 0;  // The leader's durability.epoch_interval.
-  ViewNumber stop_view;                   // The last view in which `stop_phase` is known to apply.
+  // The last view in which `stop_phase` is known to apply. With kRunning, the first view whose stop
+  // the leader accepts.
+  ViewNumber stop_view;
   SubscriptionSummary subscriptions;
 };
 

@@ -380,6 +380,11 @@ class Operation<StopClusterCommand> final : public OperationBase<StopClusterComm
       }
       durability_->request_cluster_stop();
     }
+    if (durability_->get_stop_phase() == StopPhase::kRunning) {
+      return Status(ErrorCode::kUnavailable,
+                    "the stop was cancelled, because a restarted process has become the leader; "
+                    "repeat the command");
+    }
     if (has_timed_out(now)) {
       return make_error(
           ErrorCode::kUnavailable,

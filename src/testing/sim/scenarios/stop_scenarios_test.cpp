@@ -2,6 +2,8 @@
 
 #include "cluster/durability/epoch_messages.h"
 #include "cluster/membership/messages.h"
+#include "cluster/membership/view_delta.h"
+#include "protocol/admin_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
 namespace tessdb::sim {
@@ -76,6 +78,38 @@ TEST_P(StopScenarioTest, DelayedEndOfAStopEndsNoProcessOfTheRestartedCluster) {
   get_simulation().inject_message(get_control_endpoint(kB), get_control_endpoint(absent),
                                   last_announcement);
   expect_rejoin_and_second_stop(absent);
+}
+
+TEST_P(StopScenarioTest, NodeThatMissesTheViewOfARestartedLeaderCancelsItsStop) {
+  start_cluster();
+  get_simulation().set_keeps_shared_memory(true);
+  const NodeId absent = witnesses_.back();
+  const int& cancellation_count =
+      count_deliveries<AdminReply>([](const FrameEvent& /*event*/, const AdminReply& reply) {
+        return reply.status.get_message().starts_with("the stop was cancelled");
+      });
+  // Retransmissions after the heal must not deliver the views in between.
+  intercept_frames<ChosenView>(FrameAction::kBreak, match_receiver(absent));
+  intercept_frames<ViewDelta>(FrameAction::kBreak, match_receiver(absent));
+  isolate_nodes({absent});
+  cluster_->get_operator().send_command(absent, StopClusterCommand{});
+  wait_until_removed({absent});
+  run_for(500ms);
+  crash_nodes({kA, kB});
+  start_nodes({kA, kB});
+  wait_until("the successors", [&] { return is_live(kA) && is_live(kB); });
+  ASSERT_EQ(get_view().leader, kA);
+  // The next leader is the only process that `absent` knows.
+  for (const NodeId node : {kA, kB}) {
+    run_for(500ms);
+    crash_nodes({node});
+  }
+  wait_until("the next leader", [&] { return get_view().leader == witnesses_.front(); });
+  ASSERT_EQ(get_view().get_generation(), 1);
+  release_frames();
+  cluster_->end_faults();
+  wait_until_healthy();
+  EXPECT_EQ(cancellation_count, 1);
 }
 
 TEST_P(StopScenarioTest, StopOutlivesTheLeader) {
