@@ -91,6 +91,18 @@ bool may_miss_chosen_view(const View& view, const Responders& responders) {
   });
 }
 
+bool may_miss_unsynced_view(const View& view, const Responders& responders,
+                            const RecoveryEvidence& evidence) {
+  const auto has_lost_disk = [&](Member voter) {
+    return !responders.contains(voter.node) &&
+           (evidence.declared_stopped[voter.node.value] ||
+            std::ranges::count(evidence.nodes_without_voter_state, voter.node) > 0);
+  };
+  NodeSet others = find_voters_with_all_votes(responders, evidence);
+  others.flip();
+  return std::ranges::count_if(list_voters(view), has_lost_disk) > 1 && is_quorum(view, others);
+}
+
 bool is_recovery_quorum(const View& view, const Responders& responders,
                         const RecoveryEvidence& evidence) {
   if (tolerates_one_rollback(view, responders)) {

@@ -111,6 +111,15 @@ struct RecoveryEvidence {
 // responders whose excluded disks a view need not wait for.
 bool may_miss_chosen_view(const View& view, const Responders& responders);
 
+// Returns true if the disks of two voters that are declared stopped or have lost their state may
+// have been the only ones with a chosen view, which the restarted responders had accepted in
+// memory.
+bool may_miss_unsynced_view(const View& view, const Responders& responders,
+                            const RecoveryEvidence& evidence);
+
+// The view numbers that a cluster recovery skips in that case.
+inline constexpr std::uint32_t kMaxUnsyncedViewCount = 10'000;
+
 // Returns true if `responders` may decide although the verified voters alone are no quorum.
 bool is_recovery_quorum(const View& view, const Responders& responders,
                         const RecoveryEvidence& evidence);

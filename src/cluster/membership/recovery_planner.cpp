@@ -452,6 +452,11 @@ std::variant<Proposal, Blocker> plan_recovery(const PeerReportSet& peer_reports,
   View next = view;
   // An absent node may use a provisional view with the next number.
   next.number.value = peer_reports.get_next_view_number().value + 1;
+  if (!peer_reports.may_discard_views() &&
+      may_miss_unsynced_view(view, peer_reports.get_responders(),
+                             peer_reports.get_recovery_evidence())) {
+    next.number.value += kMaxUnsyncedViewCount;  // Logs and clients may have those numbers.
+  }
   close_fork(next, std::get<Epoch>(result), restart_epoch);
   end_generations(next, restart_epoch, peer_reports);
   if (view.is_discarding_epochs) {

@@ -136,6 +136,10 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
     context_.request_poll(partition);
     return;
   }
+  if (!stored_logs_.empty()) [[unlikely]] {
+    dispatch_message<FetchRequest>(
+        message, [&](const FetchRequest& request) { restore_archives_for_recovery(request); });
+  }
   if (const auto witness = witnesses_.find(partition); witness != witnesses_.end()) {
     witness->second.handle_message(sender, message, now);
     return;
@@ -269,6 +273,32 @@ void ReplicationService::restore_witness_logs() {
         witnesses_.erase(partition);
       }
     }
+  }
+}
+
+void ReplicationService::restore_archives_for_recovery(const FetchRequest& request) {
+  const View& view = context_.view;
+  const PartitionId partition = request.partition;
+  const auto stored = std::ranges::find_if(stored_logs_, [&](const StoredWitnessLog& log) {
+    return log.partition == partition && log.cluster_id == view.cluster_id &&
+           log.view > view.number && !log.pieces.empty();
+  });
+  const auto has_later_generation = [&](const StoredWitnessPiece& piece) {
+    return piece.header.generation > view.get_generation();
+  };
+  if (!request.is_urgent || stored == stored_logs_.end() ||
+      partition.value >= view.topology.get_partition_count() ||
+      request.term != view.get_group(partition).term ||
+      view.topology.get_worker_count(context_.actor.self.node) !=
+          context_.actor.get_worker_count() ||
+      context_.get_endpoint(context_.actor.self.node, partition) != context_.actor.self ||
+      std::ranges::any_of(stored->pieces, has_later_generation)) {
+    return;
+  }
+  Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;
+  witness.restore_archives(std::exchange(stored->pieces, {}));
+  if (!witness.install_view()) {
+    witnesses_.erase(partition);
   }
 }
 

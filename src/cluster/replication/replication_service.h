@@ -78,6 +78,9 @@ class ReplicationService final : public Actor {
   void update_witnesses();
   // Adds the stored logs that the view is recent enough to judge.
   void restore_witness_logs();
+  // Adds the pieces of a stored log with a later view, if a cluster recovery asks for them. The
+  // only disks that had that view may be lost.
+  void restore_archives_for_recovery(const FetchRequest& request);
   // Extends the witness logs from the mirror of a crashed predecessor, once its files are read.
   void restore_mirrored_witness_logs();
   void add_witnesses(GroupId group);

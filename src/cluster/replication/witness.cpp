@@ -65,6 +65,14 @@ void Witness::restore_log(StoredWitnessLog stored) {
   update_role();
 }
 
+void Witness::restore_archives(std::vector<StoredWitnessPiece> pieces) {
+  has_unlisted_records_ = true;
+  for (const StoredWitnessPiece& piece : pieces) {
+    record_requirements(piece.header.common_durable_lsn, piece.header.max_group_bytes);
+  }
+  log_.add_stored_archives(std::move(pieces));
+}
+
 void Witness::record_idle_predecessor() {
   coverage_ = {context_.view.arbitrator.incarnation, kLastTerm};
   update_role();

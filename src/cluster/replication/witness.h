@@ -27,6 +27,9 @@ class Witness {
 
   // Adds the records of earlier processes. Precondition: the context's view is at least theirs.
   void restore_log(StoredWitnessLog stored);
+  // Lets replicas fetch `pieces`, which prove nothing about the end of the log. Their view may be
+  // later than the context's. Precondition: their generation is not.
+  void restore_archives(std::vector<StoredWitnessPiece> pieces);
   // The view's arbitrator has acknowledged no record, so any log covers its acknowledgements.
   void record_idle_predecessor();
   // Stops acknowledging for good, and writes all records to disk. See CloseLogs.

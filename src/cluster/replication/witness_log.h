@@ -30,6 +30,8 @@ class WitnessLog {
   // Adds the pieces of earlier processes. If the log has not started, it continues from them.
   // Returns the coverage of their tail if the log now ends with that.
   std::optional<AckCoverage> restore_pieces(StoredWitnessLog stored);
+  // Makes `pieces` readable. The log does not continue from them.
+  void add_stored_archives(std::vector<StoredWitnessPiece> pieces);
   // Continues the log with the records that a crashed process has mirrored, after a gap if need be.
   void restore_mirrored_tail(const MirroredTail& tail);
   // Gives `mirror` the records that are not on disk.
@@ -96,7 +98,6 @@ class WitnessLog {
   // A paused process cannot write or learn of a write, so its pause is no sign of a slow disk.
   void discount_pause(TimePoint now);
   void write_close_records(TimePoint now);
-  void add_stored_archives(std::vector<StoredWitnessPiece> pieces);
   [[nodiscard]] bool supersedes_archive(const LogArchive& earlier) const;
   // Extends the last archive with the earlier ones that it has reached.
   void join_archives();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/membership/history_planner.h"
+#include "cluster/membership/quorum.h"
 #include "cluster/membership/view_delta.h"
 #include "engine/transaction/transaction_messages.h"
 #include "protocol/admin_messages.h"
@@ -225,7 +226,8 @@ void ClusterMonitor::record_view(const View& view) {
 
 void ClusterMonitor::record_view_change(const View& previous, const View& view) {
   const bool is_recovery = previous.get_generation() != view.get_generation();
-  if (view.number.value <= previous.number.value + (is_recovery ? 2 : 1)) {
+  const std::uint32_t increment = view.number.value - previous.number.value;
+  if (increment <= (is_recovery ? 2 : 1) || increment == kMaxUnsyncedViewCount + 2) {
     if (is_recovery) {
       check_recovery_cause(previous, view);
     }

@@ -105,6 +105,10 @@ class WitnessFileScenarioTest : public ScenarioTest {
 INSTANTIATE_TEST_SUITE_P(Replicas, WitnessFileScenarioTest, testing::Values(2, 3),
                          testing::PrintToStringParamName());
 
+using WitnessFileOfThreeScenarioTest = WitnessFileScenarioTest;
+INSTANTIATE_TEST_SUITE_P(Replicas, WitnessFileOfThreeScenarioTest, testing::Values(3),
+                         testing::PrintToStringParamName());
+
 TEST_P(WitnessFileScenarioTest, PauseOfTheWitnessIsNoReasonToSkipItsDisk) {
   start_cluster_without_a(/*group_count=*/1);
   const Endpoint store{kArbitratorId, kWitnessStoreActor};
@@ -131,6 +135,25 @@ TEST_P(WitnessFileScenarioTest, PeersAreErasedAsTheyRestoreAfterAPowerLoss) {
 
 TEST_P(WitnessFileScenarioTest, PeersOfTheOnlyGroupAreErasedInAPowerLoss) {
   expect_recovery_after_power_losses(/*group_count=*/1, /*recovery_count=*/0);
+}
+
+// Only the erased disks have the last views, in which the witness has written its files.
+TEST_P(WitnessFileOfThreeScenarioTest, PeersAreErasedWhileTheVoterStateOfTheWitnessLags) {
+  start_cluster_without_a(/*group_count=*/1);
+  const ViewNumber synced_view = get_view().number;
+  get_simulation().pause_thread({kArbitratorId, kVoterStoreActor}, kIndefinitely);
+  pause_nodes({peers_.back()}, 150ms);
+  wait_until("the later views", [&] {
+    return get_view().number.value > synced_view.value + 1 && is_live(peers_.back());
+  });
+  run_for(500ms);
+  Call write = commit_durable_write();
+  const ViewNumber last_view = get_view().number;
+  cut_power(cluster_->list_processes());
+  erase_peers();
+  start_all_processes();
+  expect_service_with(write);
+  EXPECT_GT(get_view().generation_term, last_view);
 }
 
 TEST_P(WitnessFileScenarioTest, PeersOfTheOnlyGroupAreErasedAsTheyRestore) {
