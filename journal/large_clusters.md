@@ -69,7 +69,13 @@ the total size by less than the 5% that postpones moves. Such loaders now shuffl
 `PrimariesDoNotFillTheLinksOfNewWitnesses` failed on bc9b9d2c with four late writes, and passes since the admission waits for the learner's disk (c41be24c). The backfill was not the cause: the leader sends each
 view of 1.7 KB three times, which blocks its slow link for 10 ms. Over six seeds, 31 writes took over 5 ms, against 30 on an earlier build, so another schedule can fail the test again.
 
-[A patch](patches/small_view_deltas.patch) sends differences from 1,400 bytes instead of 4 KiB, which leaves 6 such writes. It passed the scenarios, but the mutants and most tests with real processes have not run, so it is not applied.
+The minimum size of a view that travels as a difference was 4 KiB, on the guess that a smaller message costs little more than its packet. It is now 1,400 bytes, one Ethernet packet.
+The rules of scenarios expand differences, because they would otherwise miss the votes of clusters whose views now exceed that size.
+
+| Minimum; seeds 1 to 6 | Writes over 5 ms | Over 10 ms | Slowest |
+|---|---|---|---|
+| 4 KiB | 31 | 6 | 13.9 ms |
+| 1,400 bytes | 6 | 0 | 8.4 ms |
 
 ## Not built
 

@@ -8,8 +8,9 @@
 namespace tessdb {
 namespace {
 
-// That of about 48 nodes. A smaller message costs little more than its packet.
-constexpr std::size_t kMinCompressedFrameSize = 4 * kKiB;
+// A smaller message fits in one Ethernet packet. The commits of the leader's node queue behind one
+// copy for each receiver.
+constexpr std::size_t kMinCompressedFrameSize = 1400;
 constexpr std::size_t kMaxExpandedSize = 16 * kMiB;
 
 void append_delta_frame(Buffer& output, const View& base, const Frame& frame) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <numeric>
 
+#include "cluster/membership/view_delta.h"
 #include "cluster/node/actor_factory.h"
 #include "cluster/node/controller.h"
 #include "testing/sim_kernel/log_capture.h"
@@ -178,8 +179,20 @@ class TestCluster {
         nodes, [&](std::uint16_t node) { return get_view(node).number == expected; });
   }
 
+  std::optional<ChosenView> decode_chosen_view(const sim::FrameEvent& event) const {
+    const std::optional<ViewDelta> delta = event.decode_as<ViewDelta>();
+    if (delta && delta->type == ChosenView::kType) {
+      for (const auto& [key, base] : chosen_views_) {
+        if (const std::optional<std::string> payload = expand_view_delta(base, *delta)) {
+          return decode<ChosenView>(*payload).value();
+        }
+      }
+    }
+    return event.decode_as<ChosenView>();
+  }
+
   void observe_frame(const sim::FrameEvent& event) {
-    if (const std::optional<ChosenView> chosen = event.decode_as<ChosenView>()) {
+    if (const std::optional<ChosenView> chosen = decode_chosen_view(event)) {
       const View& view = chosen->proposal.view;
       EXPECT_TRUE(chosen_views_.try_emplace({view.cluster_id, view.number}, view).first->second ==
                   view)

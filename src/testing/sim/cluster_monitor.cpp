@@ -128,6 +128,17 @@ void ClusterMonitor::count_log_bytes(const FrameEvent& event) {
   }
 }
 
+std::optional<std::string> ClusterMonitor::expand_delta(const Frame& frame,
+                                                        MessageType type) const {
+  if (frame.type != ViewDelta::kType) {
+    return std::nullopt;
+  }
+  const ViewDelta delta = decode<ViewDelta>(frame.payload).value();
+  const auto base = views_.find(delta.base.view);
+  return delta.type == type && base != views_.end() ? expand_view_delta(base->second, delta)
+                                                    : std::nullopt;
+}
+
 void ClusterMonitor::observe_frame(const FrameEvent& event) {
   const Member member{event.receiver.node, simulation_.get_incarnation(event.receiver.node)};
   if (const auto install = event.decode_as<InstallView>()) {
@@ -142,13 +153,8 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
     closed_views_[member] = installed_views_[member.node];
   } else if (const auto chosen = event.decode_as<ChosenView>()) {
     chosen_views_.try_emplace(chosen->proposal.view.number, chosen->proposal.view);
-  } else if (const auto delta = event.decode_as<ViewDelta>()) {
-    if (const auto base = views_.find(delta->base.view);
-        delta->type == ChosenView::kType && base != views_.end()) {
-      if (const std::optional<std::string> payload = expand_view_delta(base->second, *delta)) {
-        observe_frame({event.sender, event.receiver, {delta->type, *payload}});
-      }
-    }
+  } else if (const auto payload = expand_delta(event.frame, ChosenView::kType)) {
+    observe_frame({event.sender, event.receiver, {ChosenView::kType, *payload}});
   } else if (const auto serving = event.decode_as<ServingUpdate>()) {
     service_states_[member].is_serving = serving->is_serving;
   } else if (const auto report = event.decode_as<WorkerReport>()) {

@@ -34,6 +34,8 @@ class ClusterMonitor {
     return get_service_state(node).accepts_writes;
   }
   [[nodiscard]] Epoch get_durable_epoch() const;
+  // If `frame` is the ViewDelta of a message of `type`, returns that message's payload.
+  [[nodiscard]] std::optional<std::string> expand_delta(const Frame& frame, MessageType type) const;
 
   // Returns true if a witness has dropped records of `group` since all its replicas were last live,
   // and no running member of its set still has them. A drop counts only after the witness has

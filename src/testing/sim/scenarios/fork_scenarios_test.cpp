@@ -2,6 +2,7 @@
 
 #include "cluster/durability/epoch_messages.h"
 #include "cluster/membership/messages.h"
+#include "cluster/membership/view_delta.h"
 #include "cluster/replication/messages.h"
 #include "engine/transaction/transaction_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
@@ -24,6 +25,7 @@ class ForkScenarioTest : public ScenarioTest {
     };
     intercept_frames<ChosenView>(FrameAction::kHold, crosses_split);
     intercept_frames<VoteRequest>(FrameAction::kHold, crosses_split);
+    intercept_frames<ViewDelta>(FrameAction::kHold, crosses_split);
     intercept_frames<EpochAnnouncement>(FrameAction::kHold, crosses_split);
     if (last_isolated_node_) {
       Nodes nodes = first_side_;

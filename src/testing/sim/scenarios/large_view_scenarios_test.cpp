@@ -15,8 +15,8 @@ TEST_P(LargeViewScenarioTest, FailoverSendsDifferencesAndSurvivesTheirLoss) {
   options_.reserved_key_count = 1024;
   start_cluster();
   cluster_->set_load(0);
-  const auto has_proposal = [](const FrameEvent&, const VoteRequest& request) {
-    return request.proposal.has_value();
+  const auto has_proposal = [](const FrameEvent& event, const VoteRequest& request) {
+    return event.frame.type == VoteRequest::kType && request.proposal.has_value();
   };
   const auto match_all = [](const auto&...) { return true; };
   const int& whole_count = count_deliveries<VoteRequest>(has_proposal);

@@ -153,7 +153,11 @@ class ScenarioTest : public testing::TestWithParam<std::uint16_t> {
   FrameMatcher make_matcher(Predicate predicate) {
     return [this, predicate](const FrameEvent& event) {
       // `predicate` may refer to local variables of the script.
-      const std::optional<M> message = is_script_running_ ? event.decode_as<M>() : std::nullopt;
+      if (!is_script_running_) {
+        return false;
+      }
+      const std::optional<std::string> payload = get_monitor().expand_delta(event.frame, M::kType);
+      const std::optional<M> message = payload ? decode<M>(*payload) : event.decode_as<M>();
       return message && predicate(event, *message);
     };
   }
