@@ -46,4 +46,15 @@ On the 48 machines, one run each:
 A collector still made 17,000 to 23,000 writes a second. The probable cause is that the guard's immediate frames flush its links and do not count, so its own interval stays short, and with it
 that of its rounds. The leader's interval was an eighth of the others' in the local run too. Counting them on shared connections has not been tried.
 
-**A path that becomes longer for good is taken for a queue** until the process restarts.
+## A path that becomes longer
+
+The baseline was the lowest round trip since the start, so a path that became permanently longer was paced until a restart.
+
+| Option | Verdict |
+|---|---|
+| The baseline is the minimum of the last minute | Not built. The pacing needs a remaining queue, which would become the next baseline. The queue would grow in each window until nothing was paced |
+| Drain the queue once a minute, as BBR does | Not built. Each drain would delay requests by up to 50 ms |
+| **Only a delay above the last minute's minimum counts, but then with its whole rise** | Chosen. With a constant delay the pacing fades. A queue that returns is drained to its former level |
+| **30 s without load also reset the baseline** | Chosen. Otherwise the jitter of a longer path would keep counting with the whole rise |
+
+In the unit tests' model, the pacing ends within two minutes after the round trip rises from 1.2 to 1.9 or 6 ms. A real queue, which gives 9.2 ms without pacing, stays below 4 ms for an hour.

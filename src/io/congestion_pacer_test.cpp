@@ -9,11 +9,15 @@ class CongestionPacerTest : public testing::Test {
  protected:
   static constexpr int kLinkCount = 80;
 
-  // Without pacing, the process would make `demand` writes a second. Returns the interval in ms.
+  // Without pacing, the process would make `demand` writes a second.
+  [[nodiscard]] double compute_write_rate(double demand) const {
+    return 1 / (1 / demand + pacer_.get_interval() / 1.0s / kLinkCount);
+  }
+
+  // Returns the interval in ms.
   double run_load(Duration duration, double demand, Duration link_delay) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
-      const double rate = 1 / (1 / demand + pacer_.get_interval() / 1.0s / kLinkCount);
-      pacer_.add_paced_flushes(static_cast<std::int64_t>(rate / 10));
+      pacer_.add_paced_flushes(static_cast<std::int64_t>(compute_write_rate(demand) / 10));
       pacer_.adjust_interval(link_delay, now_);
     }
     return pacer_.get_interval() / 1.0ms;
@@ -40,6 +44,32 @@ TEST_F(CongestionPacerTest, PacingEndsWithTheQueue) {
 TEST_F(CongestionPacerTest, DistanceAloneCausesNoPacing) {
   run_load(2s, 100, 5ms);
   EXPECT_EQ(run_load(5s, 100'000, 5200us), 0);
+}
+
+TEST_F(CongestionPacerTest, PacingEndsOnAPathThatHasBecomeLonger) {
+  run_load(2s, 20'000, 1200us);
+  for (const Duration link_delay : {1900us, 6000us}) {
+    EXPECT_GT(run_load(5s, 20'000, link_delay), 0);
+    EXPECT_EQ(run_load(115s, 20'000, link_delay), 0);
+  }
+  EXPECT_NEAR(run_load(2s, 20'000, 11ms), 16, 1);
+}
+
+TEST_F(CongestionPacerTest, DelayWithoutLoadIsTheLengthOfThePath) {
+  run_load(2s, 100, 1200us);
+  run_load(120s, 100, 2ms);
+  EXPECT_NEAR(run_load(2s, 20'000, 2600us), 16 * 0.3, 0.1);
+}
+
+TEST_F(CongestionPacerTest, QueueThatThePacingLimitsDoesNotGrowForAnHour) {
+  run_load(2s, 100, 1200us);
+  const auto compute_link_delay = [&] {
+    return std::chrono::duration_cast<Duration>(1200us + compute_write_rate(20'000) * 400ns);
+  };
+  for (const TimePoint start_time = now_; now_ < start_time + 1h;) {
+    run_load(100ms, 20'000, compute_link_delay());
+    ASSERT_LT(compute_link_delay(), now_ < start_time + 2s ? 10ms : 4ms);
+  }
 }
 
 TEST_F(CongestionPacerTest, BusyCoresOnAFastNetworkCauseNoPacing) {
