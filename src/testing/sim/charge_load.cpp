@@ -75,7 +75,7 @@ void ChargeLoad::start_charge() {
   parameters.resize(options_.omits_sessions ? 2 : 3);
   const Simulation& simulation = cluster_.get_simulation();
   choose_client().execute_async(
-      charge_, parameters, {.timeout = 5s},
+      charge_, parameters, {.timeout = options_.timeout},
       [this, &simulation, start_time = simulation.get_time(),
        session_group = find_group(parameters[options_.omits_sessions ? 1 : 0]),
        account_group = find_group(parameters[1])](const TransactionResult& result) {

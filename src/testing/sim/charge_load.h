@@ -13,6 +13,7 @@ class ChargeLoad {
   struct Options {
     std::int64_t account_count = 1000;
     bool omits_sessions = false;  // Each transaction then writes one partition.
+    Duration timeout = 5s;
   };
 
   struct Charge {

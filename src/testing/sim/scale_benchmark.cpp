@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <ctime>
+#include <set>
 
 #include "cluster/guard/guard_messages.h"
 #include "common/errors.h"
@@ -23,6 +24,8 @@ struct Arguments {
   double steal_share = 0;
   double slow_steal_share = 0.5;
   int slow_node_count = 0;
+  double slow_frame_factor = 1;
+  int timeout_milliseconds = 5000;
   double steal_milliseconds = 4;
   std::string fault;
   std::vector<std::string> counter_names;
@@ -50,6 +53,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0.0, 0.9));
   app.add_option("--slow-nodes", arguments.slow_node_count, "Hosts with --slow-steal instead");
   app.add_option("--slow-steal", arguments.slow_steal_share)->check(CLI::Range(0.0, 0.9));
+  app.add_option("--slow-factor", arguments.slow_frame_factor, "Multiplies their --frame-us");
+  app.add_option("--timeout-ms", arguments.timeout_milliseconds)->check(CLI::PositiveNumber);
   app.add_option("--steal-ms", arguments.steal_milliseconds, "The mean of its exponential stops");
   app.add_option("--fault", arguments.fault, "At the end of the warm-up")
       ->check(CLI::IsMember({"kill", "kill-leader", "rack"}));
@@ -77,27 +82,34 @@ void schedule_steal(Simulation& simulation, NodeId host, double share, double me
       [=, &simulation] { schedule_steal(simulation, host, share, mean_milliseconds); });
 }
 
-void set_conditions(Cluster& cluster, const Arguments& arguments) {
+// Returns the groups of the slow hosts.
+std::set<GroupId> set_conditions(Cluster& cluster, const Arguments& arguments) {
   Simulation& simulation = cluster.get_simulation();
   const Duration round_trip = from_milliseconds(arguments.round_trip_milliseconds);
   simulation.get_network().get_conditions().latency = {round_trip * 4 / 10, round_trip * 6 / 10};
-  const Duration frame_time = from_milliseconds(arguments.frame_microseconds / 1000);
+  std::set<GroupId> slow_groups;
   std::vector<NodeId> nodes = cluster.get_topology().list_members();
   Random random(arguments.cluster.seed);
   for (int index = 0; !nodes.empty(); ++index) {
     const NodeId node = random.draw_element(nodes);
     std::erase(nodes, node);
+    const bool is_slow = index < arguments.slow_node_count;
+    if (is_slow) {
+      slow_groups.insert(cluster.get_topology().get_group(node));
+    }
+    const Duration frame_time = from_milliseconds(arguments.frame_microseconds / 1000 *
+                                                  (is_slow ? arguments.slow_frame_factor : 1));
     simulation.set_service_time(node, {.per_packet = frame_time, .per_frame = frame_time});
     if (arguments.link_gigabits > 0) {
       simulation.get_network().get_conditions().host_links[node].transmission_time_per_byte =
           8ns / arguments.link_gigabits;
     }
-    const double share =
-        index < arguments.slow_node_count ? arguments.slow_steal_share : arguments.steal_share;
+    const double share = is_slow ? arguments.slow_steal_share : arguments.steal_share;
     if (share > 0) {
       schedule_steal(simulation, node, share, arguments.steal_milliseconds);
     }
   }
+  return slow_groups;
 }
 
 void inject_fault(Cluster& cluster, const std::string& fault) {
@@ -173,6 +185,19 @@ void print_report(const Arguments& arguments, const ChargeLoad::Tally& tally,
   }
 }
 
+void print_healthy_groups(ChargeLoad::Tally tally, const std::set<GroupId>& slow_groups) {
+  std::erase_if(tally.charges, [&](const ChargeLoad::Charge& charge) {
+    return slow_groups.contains(charge.session_group) || slow_groups.contains(charge.account_group);
+  });
+  if (!slow_groups.empty() && !tally.charges.empty()) {
+    fmt::print("without the groups of slow hosts: p50 {:.2f}, p99 {:.2f} ms; {} errors\n",
+               tally.get_latency_quantile(0.5) / 1.0ms, tally.get_latency_quantile(0.99) / 1.0ms,
+               std::ranges::count_if(tally.charges, [](const ChargeLoad::Charge& charge) {
+                 return charge.code != ErrorCode::kOk;
+               }));
+  }
+}
+
 MetricTotals read_counters(Cluster& cluster) {
   MetricTotals counters = cluster.get_simulation().sum_counters();
   counters["packets"] = cluster.get_simulation().get_network().get_remote_packet_count();
@@ -183,12 +208,13 @@ MetricTotals read_counters(Cluster& cluster) {
 
 void run_benchmark(Arguments& arguments) {
   arguments.cluster.shape.group_count = arguments.node_count / 2;
+  arguments.load.timeout = arguments.timeout_milliseconds * 1ms;
   Traffic traffic;
   Cluster cluster(arguments.cluster);
   const Status status = cluster.start();
   TESSDB_CHECK(status.is_ok(), "the start failed: {}", status);
   ChargeLoad load(cluster, arguments.load);
-  set_conditions(cluster, arguments);
+  const std::set<GroupId> slow_groups = set_conditions(cluster, arguments);
   load.offer_load(arguments.rate, from_milliseconds(1000 * arguments.warm_up_seconds));
 
   cluster.get_simulation().add_observer(std::bind_front(&Traffic::record_frame, &traffic));
@@ -205,6 +231,7 @@ void run_benchmark(Arguments& arguments) {
   }
   fmt::print("{} pending; ", load.get_pending_count());
   print_report(arguments, tally, traffic, counters);
+  print_healthy_groups(tally, slow_groups);
   cluster.get_simulation().destroy_processes();  // Their callbacks refer to `load`.
 }
 
