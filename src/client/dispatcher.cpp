@@ -10,6 +10,11 @@ constexpr std::size_t kMaxSlotCount = std::size_t{1} << kSlotIndexBits;
 
 constexpr Duration kFirstRetryDelay = 500us;
 constexpr Duration kMaxRetryDelay = 200ms;
+// A refusal does not save the link from carrying the request. So large requests of low priority,
+// such as the batches of a load, are repeated less often.
+constexpr std::size_t kMinBulkRequestSize = 4 * kKiB;
+constexpr Duration kFirstBulkRetryDelay = 50ms;
+constexpr Duration kMaxBulkRetryDelay = 2s;
 // A partition with more pending requests has its retries suspended; see RetryQueue.
 constexpr std::size_t kMaxIndependentRetryCount = 256;
 // Each reply adds 1 to the budget, so retries add at most 10% to the load of an overloaded server.
@@ -219,9 +224,7 @@ void Dispatcher::send_request(Slot& slot) {
       slot.last_refusal = std::make_unique<Refusal>(Refusal{
           get_request_id(slot), RefusalReason::kGroupOffline,
           make_offline_error(*views_.get_view(), slot.partition), views_.get_view()->number});
-      const Duration delay =
-          compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
-      retries_.add_retry({context_.now + delay, get_request_id(slot)});
+      retries_.add_retry(create_retry(slot));
     }
     return;
   }
@@ -388,12 +391,23 @@ void Dispatcher::handle_connection_refusal(Endpoint worker, const Status& status
   }
 }
 
+RetryQueue::Retry Dispatcher::create_retry(Slot& slot) {
+  const RequestTarget& target = slot.request->target;
+  const bool is_bulk =
+      target.admission == Admission::kHalfLimit && target.size >= kMinBulkRequestSize;
+  const Duration max_delay = is_bulk ? std::clamp<Duration>((slot.deadline - context_.now) / 2,
+                                                            kMaxRetryDelay, kMaxBulkRetryDelay)
+                                     : kMaxRetryDelay;
+  const Duration delay =
+      compute_backoff(slot.retry_count++, is_bulk ? kFirstBulkRetryDelay : kFirstRetryDelay,
+                      max_delay, context_.random());
+  return {context_.now + delay, get_request_id(slot)};
+}
+
 void Dispatcher::schedule_retry(Slot& slot, const Refusal& refusal) {
   mark_waiting(slot);
   slot.last_refusal = std::make_unique<Refusal>(refusal);
-  const Duration delay =
-      compute_backoff(slot.retry_count++, kFirstRetryDelay, kMaxRetryDelay, context_.random());
-  const RetryQueue::Retry retry(context_.now + delay, get_request_id(slot));
+  const RetryQueue::Retry retry = create_retry(slot);
   // An overloaded partition accepts some retries, so retry_budget_ limits those instead.
   if (refusal.reason != RefusalReason::kOverloaded &&
       get_load(slot.partition).request_count > kMaxIndependentRetryCount) {

@@ -105,6 +105,7 @@ class Dispatcher {
   void handle_answer(const Message& message);
   [[nodiscard]] bool may_take_over(const Refusal& refusal) const;
   void handle_refusal(Slot& slot, Refusal& refusal);
+  RetryQueue::Retry create_retry(Slot& slot);
   void schedule_retry(Slot& slot, const Refusal& refusal);
   [[nodiscard]] static bool may_have_executed(const Slot& slot);
   [[nodiscard]] bool is_large_read_in_flight(const Slot& slot);

@@ -445,6 +445,27 @@ TEST_F(FailoverTest, ProbesARefusingPartitionInsteadOfResendingEveryWrite) {
   EXPECT_EQ(get_codes(), std::vector(kWriteCount, ErrorCode::kOk));
 }
 
+TEST_F(FailoverTest, RepeatsALargeRequestOfLowPriorityRarely) {
+  Program program;
+  program.update("account", {parameter(0)}).abort_unless(!is_distinct(parameter(1), parameter(1)));
+  const PreparedTransaction transaction(program);
+  const auto count_sends = [&](Priority priority) {
+    client->execute_async(transaction, {7, std::string(64 * kKiB, 'x')},
+                          {.timeout = 10s, .priority = priority}, [](const TransactionResult&) {});
+    int send_count = 0;
+    for (int millisecond = 0; millisecond <= 10'000; millisecond += 5) {
+      run_for(5ms);
+      for (const Send& send : take_messages<ExecuteRequest>()) {
+        refuse(send, RefusalReason::kNotServing);
+        ++send_count;
+      }
+    }
+    return send_count;
+  };
+  EXPECT_GT(count_sends(Priority::kNormal), 50);
+  EXPECT_THAT(count_sends(Priority::kLow), testing::AllOf(testing::Gt(10), testing::Lt(25)));
+}
+
 TEST_F(FailoverTest, LosingSideEndsOpenWritesAndWaitsForDurability) {
   start(debit_);
   take_send();
