@@ -74,3 +74,26 @@ Of 72 rewritten forms of one small file, none was misread silently. Two ordinary
 first: a file that quotes every field, including empty numbers, and a file with an extra column, for which
 `--ignore-columns` exists now. Digit grouping, title rows and local times without a zone are rejected with
 their line instead of being guessed.
+
+## Slow links
+
+On 48 machines, of which ten carried only 10 to 20 MB/s, a load with default settings caused 270 views in 70 s and stored almost nothing. A loader kept two batches of 512 rows in flight for each of
+384 partitions. Heartbeats waited behind them, and each suspension added the streams of two witnesses. Once the cluster refused writes, the client resent every batch five times a second: five loaders
+sent 15 GB to store 2 GB.
+
+| Option | Verdict |
+|---|---|
+| Timeouts of 0.5 to 2 s | Tried on the machines. The load still collapsed |
+| The server refuses batches while its link is slow | Not built. They have crossed the link by then |
+| The loader pings the control threads | Not built. It needs a connection to each, and a new call of the public API |
+| **A window for each group that follows the batches' latency** | Chosen. Batches are halved to fit, down to 16 KiB, so that many loaders together stay within the limit |
+| **Refused requests of low priority and at least 4 KiB back off from 50 ms to 2 s** | Chosen |
+
+| Change, by itself | Case | Before | After |
+|---|---|---|---|
+| Window | 6 nodes, two of them with links of 10 MB/s; 10 loaders, 250,000 devices; one run | 22.9 s; both nodes suspended as unreachable | 17.7 s; both suspended for their slow links, and one once as silent |
+| Backoff | Sends of one batch during 10 s of refusals, in a unit test | Over 50 | Under 25 |
+| Both | 2 nodes, one with a link of 3 MB/s; 30,000 devices | The load failed: the durable epoch was 12 s old | It completes, with a queue below 0.4 s in three quarters of the samples or more |
+| Both | 6 nodes on loopback, 500,000 devices, three alternating runs on a busy machine | 7.1, 5.3, 3.7 s | 4.0, 4.9, 3.7 s |
+
+The window leaves a standing queue of 100 ms at the slowest link, so that node can still be suspended as slow. Its catch-up then fills the link again.

@@ -140,8 +140,11 @@ BulkLoader::Queue& BulkLoader::choose_queue(ByteView row) {
   // This encoding differs from that of keys, so its hash is independent of the partition.
   key_bytes_.clear();
   encode_parameters(key_bytes_, key_values_);
-  return queues_[client_.locate_key(key_values_).partition.value * kQueuesPerPartition +
-                 hash_partition_key(key_bytes_.get_view()) % kQueuesPerPartition];
+  const KeyLocation location = client_.locate_key(key_values_);
+  Queue& queue = queues_[location.partition.value * kQueuesPerPartition +
+                         hash_partition_key(key_bytes_.get_view()) % kQueuesPerPartition];
+  queue.group = location.group;
+  return queue;
 }
 
 void BulkLoader::seal_batch(Queue& queue) {
@@ -160,14 +163,39 @@ void BulkLoader::schedule_first_batch(Queue& queue) {
 }
 
 void BulkLoader::send_ready_batches() {
-  while (error_.is_ok() && !ready_queues_.empty() && sent_batch_count_ < max_sent_batch_count_) {
-    Queue& queue = *ready_queues_.front();
-    ready_queues_.pop_front();
-    send_first_batch(queue);
+  // A callback may change `ready_queues_`, which invalidates iterators.
+  for (std::ptrdiff_t index = 0; error_.is_ok() && index < std::ssize(ready_queues_) &&
+                                 sent_batch_count_ < max_sent_batch_count_;) {
+    Queue& queue = *ready_queues_[index];
+    LoadWindow& window = windows_.try_emplace(queue.group, loader_count_).first->second;
+    if (try_add_to_window(queue, window)) {
+      ready_queues_.erase(ready_queues_.begin() + index);
+      send_first_batch(queue, window);
+    } else {
+      ++index;
+    }
   }
 }
 
-void BulkLoader::send_first_batch(Queue& queue) {
+bool BulkLoader::try_add_to_window(Queue& queue, LoadWindow& window) {
+  std::deque<RowList>& batches = queue.sealed_batches;
+  // The batches of an import's head identify its run, so they must not depend on timing.
+  const bool may_split = log_ == nullptr || log_->has_head();
+  while (may_split && batches.front().size() > 1 &&
+         batches.front().get_bytes().size() > window.get_max_batch_size()) {
+    prepend_halves(queue, take_first_batch(queue));
+  }
+  return window.try_add_batch(batches.front().get_bytes().size());
+}
+
+RowList BulkLoader::take_first_batch(Queue& queue) {
+  RowList batch = std::move(queue.sealed_batches.front());
+  queue.sealed_batches.pop_front();
+  --sealed_batch_count_;
+  return batch;
+}
+
+void BulkLoader::send_first_batch(Queue& queue, LoadWindow& window) {
   const RowList& batch = queue.sealed_batches.front();
   decode_values(batch.get_bytes(), values_);
   const std::vector<Value> log_values =
@@ -179,7 +207,15 @@ void BulkLoader::send_first_batch(Queue& queue) {
                                                : prepare_any_zone_transaction();
   client_.execute_async(
       transaction, values_, {.priority = Priority::kLow},
-      [this, &queue](const TransactionResult& result) { handle_result(queue, result); });
+      [this, &queue, &window, size = batch.get_bytes().size(),
+       send_time = std::chrono::steady_clock::now()](const TransactionResult& result) {
+        if (is_retryable(result.get_code())) {
+          window.record_refusal(size);
+        } else {
+          window.record_answer(size, std::chrono::steady_clock::now() - send_time);
+        }
+        handle_result(queue, result);
+      });
 }
 
 bool BulkLoader::is_retryable(ErrorCode code) const {
@@ -204,9 +240,7 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
     queue.check_violation = result.get_status();
     return schedule_first_batch(queue);
   }
-  const RowList batch = std::move(queue.sealed_batches.front());
-  queue.sealed_batches.pop_front();
-  --sealed_batch_count_;
+  const RowList batch = take_first_batch(queue);
   if (result.is_ok()) {
     record_commit(batch.size(), result);
     if (log_ != nullptr) {
@@ -256,6 +290,10 @@ void BulkLoader::isolate_rejected_row(Queue& queue, const RowList& batch, const 
                                            fmt::join(table_.primary_key, ", ")));
     return;
   }
+  prepend_halves(queue, batch);
+}
+
+void BulkLoader::prepend_halves(Queue& queue, const RowList& batch) {
   RowList& second_half = queue.sealed_batches.emplace_front();
   RowList& first_half = queue.sealed_batches.emplace_front();
   sealed_batch_count_ += 2;

@@ -8,6 +8,7 @@
 #include "common/time.h"
 #include "tessdb/client.h"
 #include "transfer/import_log.h"
+#include "transfer/load_window.h"
 #include "transfer/row_list.h"
 #include "transfer/zone_conditions.h"
 
@@ -50,7 +51,9 @@ class BulkLoader {
   void set_log(ImportLog& log) { log_ = &log; }
 
   // Makes `loader_count` loaders of the table together send as many batches at a time as one does.
+  // Precondition: no row has been added.
   void share_concurrency(std::size_t loader_count) {
+    loader_count_ = loader_count;
     max_sent_batch_count_ = std::max<std::size_t>(queues_.size() / loader_count, 2);
   }
 
@@ -74,6 +77,7 @@ class BulkLoader {
   struct Queue {
     std::deque<RowList> sealed_batches;
     RowList open_batch;
+    GroupId group;  // Of the last row. All queues of a table without a given key have the same one.
     TimePoint first_refusal_time = kNever;
     // If it is an error, the first batch is one row that has violated a check in UTC.
     Status check_violation;
@@ -83,12 +87,16 @@ class BulkLoader {
   void seal_batch(Queue& queue);
   void schedule_first_batch(Queue& queue);
   void send_ready_batches();
-  void send_first_batch(Queue& queue);
+  // Halves the first batch until it fits. Returns false if it must wait.
+  bool try_add_to_window(Queue& queue, LoadWindow& window);
+  void send_first_batch(Queue& queue, LoadWindow& window);
   [[nodiscard]] bool is_retryable(ErrorCode code) const;
   void handle_result(Queue& queue, const TransactionResult& result);
   void record_commit(std::size_t row_count, const TransactionResult& result);
   void schedule_retry(Queue& queue, const Status& refusal);
   void isolate_rejected_row(Queue& queue, const RowList& batch, const Status& reason);
+  RowList take_first_batch(Queue& queue);
+  void prepend_halves(Queue& queue, const RowList& batch);
   void poll_client(Duration max_wait);
   const PreparedTransaction& get_transaction(std::size_t row_count);
   // Appends its further parameters to `values_`, which has those of one row.
@@ -105,7 +113,9 @@ class BulkLoader {
   ImportLog* log_ = nullptr;
   std::vector<Queue> queues_;
   std::size_t max_sent_batch_count_ = queues_.size();
-  std::deque<Queue*> ready_queues_;  // They wait only for max_sent_batch_count_.
+  std::size_t loader_count_ = 1;
+  std::map<GroupId, LoadWindow> windows_;
+  std::deque<Queue*> ready_queues_;  // They wait for max_sent_batch_count_ or for their window.
   std::deque<std::pair<TimePoint, Queue*>> retries_;
   std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
   std::optional<ZoneConditions> zone_conditions_;

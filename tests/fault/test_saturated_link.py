@@ -1,17 +1,20 @@
-"""A node returns while writes without think time saturate the link of its peer."""
+"""Writes without think time, and bulk loads, saturate the links of nodes."""
 
 import concurrent.futures
 import contextlib
 import ctypes
 import itertools
+import json
 import os
 import signal
+import statistics
 import threading
 import time
 
 import psycopg
 import pytest
 
+from harness.bench import load_workload
 from harness.programs import IS_SANITIZED, run_program
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
@@ -86,3 +89,25 @@ def test_paused_node_returns_over_a_saturated_link(start_cluster, pause_seconds)
     cluster.wait_until_healthy()
     with concurrent.futures.ThreadPoolExecutor(1) as executor:  # Its thread changes its namespace.
         executor.submit(pause_node_under_load, cluster, pause_seconds).result()
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="the load must saturate the link")
+def test_load_keeps_the_queue_of_a_slow_link_short(start_cluster):
+    # A suspension would add the streams of witnesses and of a learner to the queue.
+    cluster = start_cluster(node_count=2, partitionable=True, settings={
+        "cluster.partitions_per_worker": 8, "membership.min_suspicion_timeout": "10s",
+        "membership.descheduled_worker_timeout": "30s", "membership.busy_worker_timeout": "30s",
+        "membership.exclusion_timeout": "30s", "membership.control_timeout": "10s",
+        "membership.slow_node_delay": "10s"})
+    cluster.wait_until_healthy()
+    qdisc_command = [*cluster.network.get_command_prefix(None), "tc", "-s", "-j", "qdisc"]
+    run_program([*qdisc_command,
+                 *"add dev host1 root tbf rate 24mbit burst 64kb latency 10s".split()])
+    queue_seconds = []
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        load = executor.submit(load_workload, cluster, 15_000, "charging")
+        while not concurrent.futures.wait([load], 0.1).done:
+            report = json.loads(run_program([*qdisc_command, "show", "dev", "host1"]).stdout)
+            queue_seconds.append(report[0]["backlog"] / 3e6)
+        load.result()
+    assert statistics.quantiles(queue_seconds, n=4)[-1] < 0.4  # The default control_timeout.
