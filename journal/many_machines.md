@@ -145,8 +145,8 @@ Two questions that one machine cannot answer, since one copy of the data is larg
 
 ### First attempt: the load collapsed
 
-48 hosts of 8 cores and 4 workers, so 384 partitions. These hosts were oversubscribed: the hypervisor withheld 14% of all cores from the median host and 35 to 57% from the worst ten, whose links then
-carried 10 to 20 MB/s instead of 100.
+48 hosts of 8 cores and 4 workers, so 384 partitions. These hosts were oversubscribed: the hypervisor withheld 14% of all cores from the median host and 35 to 57% from the worst ten, most of which
+sent under 25 MB/s while others sent 100.
 
 | Loaders | Settings | Result |
 |---|---|---|
