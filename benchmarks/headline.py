@@ -53,7 +53,8 @@ def main() -> None:
     with common.open_loaded_cluster(options) as cluster:
         search = RateSearch(lambda *load: run_load(cluster, options, *load), options)
         summary = search.run_benchmark()
-    common.write_results(options, {"name": "tessdb", "summary": summary, "runs": search.reports})
+    common.write_results(options, {"name": f"tessdb {options.workload}", "summary": summary,
+                                   "runs": search.reports})
     print(summary)
 
 

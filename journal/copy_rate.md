@@ -27,7 +27,7 @@ between the first two rows of `charging`, so that step is not the rate's gain al
 | Instead only workers and control threads pinned; one move for each group | 19, 0.71%, 21 ms | 38, 0.77%, 26 ms |
 | **Without the scheduler settings; moves get a third of the budget and minimum** | 14, 0.57%, 17 ms | 31, 0.28%, 32 ms |
 
-Alternating with 0.2.0 on another machine, `charging` stalled 28 to 39 ms instead of 65 to 369 ms; `docs/design/placement.md` has those runs.
+Alternating with 0.2.0 on another machine, `charging` stalled 28 to 39 ms instead of 65 to 369 ms; `docs/placement.md` of commit 1446a4f has those runs.
 
 The wrong guess was that a low rate suffices. At 32 MB/s the p99 was still 5 to 10 ms. A new huge page can take 7 ms on these
 machines ([memory_allocation.md](memory_allocation.md)), and a local node's prefault and disk threads were pinned to its worker's

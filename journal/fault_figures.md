@@ -1,6 +1,6 @@
 # Fault figures
 
-## Runs behind docs/performance_faults.md
+## Runs behind docs/performance_faults.md of commit 1446a4f
 
 One 32-core virtual machine, release builds without a profile. The code changed while the runs took place, and
 there was time for only one pass, so the rows come from several commits.

@@ -133,7 +133,7 @@ On a third machine, with a wait under 4 s, d5523b0 had 4.58, 4.13 and 4.48 ms.
 
 ## Trying to double it
 
-The goal was twice the rate of 0.1.0. **It is missed, and no gain is established.** docs/performance.md has the
+The goal was twice the rate of 0.1.0. **It is missed, and no gain is established.** docs/performance.md of commit 1446a4f has the
 alternating runs of 62fa909 and 3910ef2.
 
 Roofline, at 3.5 million tx/s on 32 vCPUs of an AMD EPYC of family 25: a transaction cost the workers 3.2 us of user time,

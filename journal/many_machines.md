@@ -1,6 +1,6 @@
 # Real machines and a million seeds
 
-The current figures are in docs/performance_cluster.md and docs/design/testing.md. Commit 87da918 has those of the first
+The current figures are in docs/performance.md. Commit 87da918 has those of the first
 series, with up to 40 million subscribers, which led to the fixes below.
 
 ## Found on real machines

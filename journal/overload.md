@@ -117,7 +117,7 @@ refusals on arrival, that gave 1.35 instead of 1.19 million tx/s.
 
 ## On 24 machines
 
-docs/performance_cluster.md has the ten-minute run, which missed its target. A first run of 80 s at 250,000 tx/s had 1.6 million errors and a durable lag of 9.9 s.
+docs/performance_cluster.md of commit 1446a4f has the ten-minute run, which missed its target. A first run of 80 s at 250,000 tx/s had 1.6 million errors and a durable lag of 9.9 s.
 
 The cause was a loop that neither loopback nor the simulator has, because their links are too fast. After a suspension, commits wait until the new witnesses have the
 log since the durable epoch: 12 MB for each second of lag and each witness. Meanwhile no epoch becomes durable, so the next suspension, or the

@@ -51,7 +51,7 @@ intervals showed most stalls *before* each admission. The code had two causes:
 - A partition required the learner while the other partition's backlog filled their shared connection.
   A learner is now admissible only if no stream has reported a commit LSN above its tail.
 
-Both changes were measured together; docs/performance_durability.md has the result.
+Both changes were measured together; docs/performance_durability.md of commit 1446a4f has the result.
 
 ## The cost of more partitions
 

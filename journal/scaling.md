@@ -1,7 +1,7 @@
 # Scaling to 48 machines, and beyond saturation
 
 A node of a 48-node cluster completed 40% as much as one of a 6-node cluster, and overload halved the
-throughput. There were three causes. docs/performance_cluster.md has the final figures.
+throughput. There were three causes. docs/performance_cluster.md of commit 1446a4f has the final figures.
 
 Rates below are completed tx/s for each node, with uniform keys, 10,000 subscribers and one single-threaded
 generator machine for each node. Each is one window of 2 to 5 s on virtual machines whose speeds differ by a

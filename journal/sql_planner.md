@@ -52,7 +52,7 @@ each commit invalidates about 6% of the running transactions, so only about 16 c
 
 The first figures for `telco` had a p99 of 150 to 220 ms at every rate. pgbench schedules transactions while its 512 clients
 still log in, so the benchmark now leaves out the first three seconds.
-That version, and the admission control, have not been measured on a quiet machine. The figures in `docs/reference/sql.md` are from commit
+That version, and the admission control, have not been measured on a quiet machine. The figures in `docs/sql.md` of commit 1446a4f are from commit
 2f1d917, which precedes both, so there is no valid p99 for `telco`.
 
 ## Other figures

@@ -1,6 +1,6 @@
 # DOC13: a TCP receive window below one segment stops all writes
 
-- **Found by:** the developers (models), who recorded it in `docs/performance_cluster.md`. A tester (a model) ran the
+- **Found by:** the developers (models), who recorded it in `docs/performance_cluster.md` of commit 1446a4f. A tester (a model) ran the
   attempts below.
 - **Symptom:** a stalled connection stopped all writes in 2 of 56 clusters. The fix, a larger initial window, was verified
   only on loopback.

@@ -1,6 +1,6 @@
 # DOC14: a load generator falls behind without a fault
 
-- **Found by:** the developers (models), who recorded it in `docs/performance_cluster.md`.
+- **Found by:** the developers (models), who recorded it in `docs/performance_cluster.md` of commit 1446a4f.
 - **Symptom:** in 6.5 minutes at 250,000 tx/s, one of four generators fell behind for 21 s and dropped 382,000 arrivals.
 - **Suspected cause:** the generator's machine, about 95% busy with its tunnels, lost CPU time. That was not recorded.
 - **Status:** not repeated without a fault, and there is no test. The recorded 24 machines were not available.

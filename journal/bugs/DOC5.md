@@ -1,6 +1,6 @@
 # DOC5: 24 overloaded nodes end requests as unknown instead of refusing them
 
-- **Found by:** the developers (models), who recorded it in `docs/performance_cluster.md`. A tester (a model) ran the
+- **Found by:** the developers (models), who recorded it in `docs/performance_cluster.md` of commit 1446a4f. A tester (a model) ran the
   attempts below.
 - **Symptom:** 24 nodes on one core were offered `charging` at 32,000 tx/s for 4 s, with a timeout of 3 s. In four runs, 63
   to 156 transactions ended with an unknown outcome. At 1,000 tx/s the same cluster had no error and a p99 of 17 ms. Twelve

@@ -225,7 +225,7 @@ def test_declaration_recovers_the_disk_of_a_node_that_left_after_the_arbitrator(
 
 
 def test_replacement_of_the_arbitrator_keeps_its_witness_log(start_cluster):
-    """Follows "Replacing the arbitrator" in docs/manual/runbook.md."""
+    """Follows "Replacing the arbitrator" in docs/manual/operations.md."""
     cluster = start_cluster(settings={"replication.retained_log_bytes": "16KiB",
                                       "replication.catch_up_log_bytes": "16KiB",
                                       "replication.copy_piece_bytes": "1KiB"})

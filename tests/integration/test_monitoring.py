@@ -97,7 +97,9 @@ def test_rules_pass_their_unit_tests():
 
 def test_rules_use_exported_metrics_and_have_runbook_sections(cluster, free_port):
     rules = RULES_PATH.read_text()
-    documentation = (PROJECT_DIRECTORY / "docs/manual/monitoring.md").read_text()
+    reference = (PROJECT_DIRECTORY / "docs/reference/metrics.md").read_text()
+    documentation = ((PROJECT_DIRECTORY / "docs/manual/monitoring.md").read_text()
+                     + reference.split("## Metrics that appear later")[0])
     load_workload(cluster, 100)
     run_workload(cluster, 100, 0.1)
     with open_gateway(cluster, arguments=["--metrics-port", free_port]) as gateway:

@@ -1,4 +1,4 @@
-"""Point-in-time recovery, with the runbook's procedures."""
+"""Point-in-time recovery, with the procedures of docs/manual/backup.md."""
 
 import signal
 
