@@ -89,7 +89,7 @@ On 32 quiet cores with 64 connections, against PostgreSQL 15 with a synchronous 
 |---|---|---|---|
 | Functions | 45.1 | 19.2 | 30.3 |
 | ... on one account | 28.2 | 3.2 | 2.0 |
-| ... in blocks | [Failures](bugs/GW170.md) | 9.7 | 30.4 |
+| ... in blocks | Failures ([GW170](bugs/GW170.md), since fixed) | 9.7 | 30.4 |
 | A reservation as one statement; on one account | 36.9; 27.7 | | 32.2; 2.1 |
 | TPC-B | 12.2 | | 10.5 |
 | Select-only, prepared; simple | 178; 83 | | 240; 179 |

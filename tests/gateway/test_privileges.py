@@ -67,6 +67,9 @@ REQUIRED_PRIVILEGES = {
     "UPDATE account SET balance = 0 WHERE id = 1": "select update",
     "WITH gone AS (DELETE FROM account WHERE id = 1) SELECT 1": "select delete",
     "DELETE FROM account": "select delete",
+    "EXPLAIN SELECT (SELECT balance FROM account WHERE id = 1)": "select",
+    "EXPLAIN INSERT INTO account VALUES (3)": "insert",
+    "EXPLAIN DELETE FROM account": "select delete",
     "TRUNCATE account": "admin",
     "DROP TABLE account": "admin",
     "GRANT ALL ON account TO admin": "admin",
@@ -104,6 +107,7 @@ def test_proxy_changes_balances_only_through_a_function(connection, add_user):
     for call in ("charge(1)", "steal(1)", "wrap(1)", "wrap_add(1)", "steal(id) FROM list_ids() id"):
         assert not is_permitted(proxy, f"SELECT {call}")
     assert not is_permitted(reader, "SELECT charge(1)")
+    assert not is_permitted(proxy, "EXPLAIN SELECT charge(1)")
 
     connection.execute(f"GRANT EXECUTE ON FUNCTION charge TO {name}")
     assert proxy.execute("SELECT charge(%s)", (1,)).fetchone() == (99,)

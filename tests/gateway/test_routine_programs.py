@@ -207,16 +207,22 @@ END $$;""")
         rating_service.explain_statement("SELECT reserve('s', 1, '49', 1)")
 
 
-def test_call_in_a_block_takes_two_requests(routines, shared_cluster):
+def test_call_in_a_block_takes_two_requests_unless_it_locks_rows(routines, shared_cluster):
     routines.define("""CREATE TABLE account (id int PRIMARY KEY, payer int, balance int);
 INSERT INTO account VALUES (1, 2, 0), (2, 3, 0), (3, NULL, 100);
 CREATE FUNCTION charge(p_id int) RETURNS int LANGUAGE sql AS $$
   UPDATE account SET balance = balance + 1 WHERE id = p_id;
   UPDATE account SET balance = balance - 1 WHERE id = (SELECT payer FROM account WHERE id = (
-    SELECT payer FROM account WHERE id = p_id)) RETURNING balance $$""")
-    block = ["BEGIN", "SELECT charge(1)", "COMMIT"]
-    routines.compare_statements("BEGIN", *block[1:2] * 2, "SELECT * FROM account", "COMMIT")
-    assert count_requests(shared_cluster, lambda: routines.compare_statements(*block * 20)) <= 40
+    SELECT payer FROM account WHERE id = p_id)) RETURNING balance $$;
+CREATE FUNCTION credit(p_id int) RETURNS void LANGUAGE sql AS $$
+  UPDATE account SET balance = balance + 1 WHERE id = (SELECT payer FROM account WHERE id = (
+    SELECT payer FROM account WHERE id = p_id)) $$""")
+    # Each of the two locks of `charge` takes a request, and so does the dry run after them.
+    for call, request_count in (("SELECT credit(1)", 2), ("SELECT charge(1)", 5)):
+        routines.compare_statements("BEGIN", call, call, "SELECT * FROM account", "COMMIT")
+        blocks = ["BEGIN", call, "COMMIT"] * 20
+        assert count_requests(shared_cluster, lambda blocks=blocks: routines.compare_statements(
+            *blocks)) <= 20 * request_count
 
 
 def test_calls_in_blocks_wait_for_locked_rows(rating_service, connect):

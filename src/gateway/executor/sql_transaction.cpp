@@ -108,6 +108,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
              ? Mode::kDryRun
              : mode;
   link_unique_updates(steps);
+  const bool has_new_lock = mode == Mode::kDryRun && take_write_locks(steps);
   for (Step& step : steps) {
     if (steps_.get_dependencies().has_dependency(step, statement_begin_.step_count,
                                                  query_begin_.step_count) ||
@@ -127,7 +128,7 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   if (can_outlive_error_ && is_revealing_error(evaluation.selection, evaluation.result)) {
     throw_validated_error(evaluation, first_index);
   }
-  check_result(evaluation);
+  check_result(evaluation, has_new_lock);
   if (!evaluation.result.has_results()) {
     return false;
   }
@@ -272,7 +273,10 @@ LeaseMode SqlTransaction::choose_lease_mode(const Selection& selection) {
   if (const std::optional<LeaseMode> mode = selection.empty() || !selection.back().is_new()
                                                 ? std::nullopt
                                                 : selection.back().step->lease_mode;
-      mode && (selection.size() == 1 || mode == LeaseMode::kNone)) {
+      mode &&
+      (mode == LeaseMode::kNone || std::ranges::all_of(selection, [&](const SelectedStep& other) {
+         return other.step->lock_key == selection.back().step->lock_key;
+       }))) {
     return *mode;
   }
   return std::ranges::any_of(selection,
@@ -315,6 +319,12 @@ void SqlTransaction::discard_statement() {
       leases_->restart_attempt();
     }
   }
+}
+
+void SqlTransaction::restart() {
+  steps_.remove_steps(0);
+  snapshot_ = {};
+  statement_begin_ = query_begin_ = hidden_begin_ = hidden_end_ = {};
 }
 
 void SqlTransaction::discard_unexecuted_steps() {
@@ -482,7 +492,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   RowLockSet commit_locks(cluster_.row_locks, RowLockTable::Mode::kCommit, task_);
   // The holders of this lock and the next may be waiting for this transaction's leases.
   if (leases_ == nullptr || !leases_->has_shared_leases()) {
-    commit_locks.acquire_locks(std::move(request.written_keys));
+    commit_locks.acquire_locks_together(std::move(request.written_keys));
   }
   // Taken last, so that its owner waits for no other lock of the gateway.
   RowLockSet admission(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_);
@@ -557,13 +567,14 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   }
 }
 
-void SqlTransaction::check_result(const Evaluation& evaluation) const {
+void SqlTransaction::check_result(const Evaluation& evaluation, bool follows_new_lock) {
   const auto& [selection, result] = evaluation;
   const std::uint32_t index = result.get_failed_operation().value_or(selection.size());
   // This step succeeded before, so only a concurrent transaction can have made it fail.
   if (index < selection.size() && !selection[index].is_new() &&
       (result.get_code() != ErrorCode::kLimitExceeded || exceeds_row_limit(result))) {
-    if (leases_ != nullptr) {
+    has_client_statement_conflict_ = selection[index].step->index >= client_statement_index_;
+    if (leases_ != nullptr && !(follows_new_lock && has_client_statement_conflict_)) {
       const Table& table = *selection[index].step->table->definition;
       leases_->record_conflict(table, has_written(table), read_clock());
     }

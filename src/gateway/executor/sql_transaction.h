@@ -76,6 +76,30 @@ class SqlTransaction {
   // Takes both locks of a row. Returns false, with neither, if another session has one of them.
   bool try_lock_row(const SqlTablePointer& table, ConflictKey lock_key, PrimaryKey key);
 
+  // write_locks.cpp. `pending_steps` follow the transaction's own, and have not been added yet.
+  // Returns true if `step`, which follows them, makes a result depend on a written row. Then call
+  // the next two functions, which return true if a lock is new.
+  [[nodiscard]] bool needs_write_lock(const Step& step, std::span<const Step> pending_steps) const;
+  // Call it before each other lock. All are then taken in PostgreSQL's order, in which an
+  // application avoids deadlocks.
+  bool lock_written_rows(std::span<const Step> pending_steps);
+  bool lock_selected_rows(const Step& step);
+
+  // Precedes a statement of the client, unlike begin_statement, which also precedes nested ones.
+  // Without `locks_writes`, only FOR UPDATE locks rows.
+  void begin_client_statement(bool locks_writes) {
+    locks_writes_ = locks_writes;
+    client_statement_index_ = steps_.size();
+    has_client_statement_conflict_ = false;
+  }
+  // Returns true if a conflict has invalidated only results of that statement.
+  [[nodiscard]] bool has_client_statement_conflict() const {
+    return has_client_statement_conflict_;
+  }
+  [[nodiscard]] bool can_restart() const { return !id_ && !slices_ && !commit_epoch_; }
+  // Forgets all steps, but keeps the locks and leases. Precondition: can_restart().
+  void restart();
+
   // `can_outlive_error` says that the transaction may continue after an error of the statement,
   // which is then a result like any other.
   void begin_statement(bool can_outlive_error) {
@@ -208,8 +232,14 @@ class SqlTransaction {
   PreparedTransaction prepare_program(const Selection& selection, std::uint32_t home);
   Evaluation submit_steps(Selection selection, Mode mode, TransactionOptions options = {});
   TransactionResult submit_request(Request request, Mode mode, TransactionOptions options);
-  void check_result(const Evaluation& evaluation) const;
+  // With `follows_new_lock`, a repetition of the client's statement needs no shared leases.
+  void check_result(const Evaluation& evaluation, bool follows_new_lock = false);
   void check_unconfirmed_tables() const;
+
+  // write_locks.cpp
+  // Both return true if a lock is new.
+  bool take_write_locks(std::span<Step> steps);
+  bool take_gateway_lock(const Step& step);
 
   // step_rollback.cpp
   // Replaces the steps from `first_index` on by the reads that explain `failure`, and throws it.
@@ -259,6 +289,10 @@ class SqlTransaction {
   bool has_write_statement_ = false;
   bool has_used_id_ = false;
   std::optional<Epoch> commit_epoch_;
+  std::size_t client_statement_index_ = 0;  // Of its first step.
+  std::set<ConflictKey> write_lock_keys_;
+  bool has_client_statement_conflict_ = false;
+  bool locks_writes_ = false;
   bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;
 };

@@ -4,6 +4,15 @@
 #include "tessdb/limits.h"
 
 namespace tessdb::gateway {
+namespace {
+
+bool has_filter(const Operation& operation) {
+  return std::ranges::any_of(operation.conditions, [](const Condition& condition) {
+    return condition.predicate.get_nodes().size() > 1;
+  });
+}
+
+}  // namespace
 
 Step::Step(const TableOperation& plan, TemplatePointer source, ExpressionEvaluator& evaluator,
            RowView row, bool is_tracked)
@@ -39,6 +48,8 @@ void Step::describe_accesses(const TableOperation& plan, bool is_tracked) {
         plan.kind == StatementKind::kDelete ? table->unique_columns : plan.updated_unique_columns;
   }
   is_observation = plan.kind != StatementKind::kInsert || operation != plan.operation;
+  needs_lock = is_observation && (plan.kind == StatementKind::kDelete ||
+                                  !plan.result_indexes.empty() || has_filter(operation->operation));
   // All partitions share the limits of a range read, whereas each has its own for a range write.
   if (plan.row_count_probe && operation == plan.operation && !is_range()) {
     probe = plan.row_count_probe;

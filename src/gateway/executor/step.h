@@ -45,6 +45,8 @@ struct Step : StepKeys {
   bool precedes_writes = false;          // It runs before all other steps.
   // False for a plain INSERT, whose result is the same whenever it succeeds.
   bool is_observation = true;
+  // Its result depends on a stored row that it writes, so a transaction block locks that row.
+  bool needs_lock = false;
   bool is_validation = false;  // The gateway has added this read, so it has a limit of its own.
 
   ConflictKey partition_key = 0;

@@ -70,6 +70,9 @@ void TableExecutor::flush_batch() {
 void TableExecutor::flush_steps(Mode mode) {
   flush_batch();
   SqlTransaction& transaction = context_.transaction;
+  if (locks_rows_) {
+    transaction.lock_written_rows({});
+  }
   if (locks_rows_ && plan_.access.is_in_one_partition()) {
     std::vector<ConflictKey> keys(steps_.size());
     std::ranges::transform(steps_, keys.begin(), &Step::lock_key);
@@ -295,6 +298,7 @@ void TableExecutor::add_unique_key_steps() {
 std::vector<PrimaryKey> TableExecutor::list_candidates(const UniqueKeyFinder& finder) {
   Step lookup(plan_, finder.lookup, context_.evaluator, row_);
   lookup.precedes_writes = true;
+  lookup.needs_lock = plan_.conflict.has_value();
   lookup.needed.clear();
   std::vector<PrimaryKey> keys = context_.transaction.get_steps().list_written_keys(
       get_variable_unique_key(plan_, finder.unique_key_index, row_));

@@ -109,7 +109,7 @@ class ProgramExecution {
     }
   }
 
-  // The results count only if all rows of FOR UPDATE were locked before the dry run.
+  // The results count only if all of their locks were taken before the dry run.
   const Bailout* execute_in_block() {
     constexpr int kMaxDryRunCount = 3;
     for (int count = 0; count < kMaxDryRunCount; ++count) {
@@ -270,7 +270,8 @@ std::set<std::string> list_bailout_reasons(const SingleProgram& program) {
   return reasons;
 }
 
-// Returns the routine of a plan with is_sole_call.
+}  // namespace
+
 RoutinePointer get_sole_routine(const Plan& plan) {
   const Query& query = plan.get_main_query();
   ExpressionPointer call = query.sources.empty() ? query.output.values[0] : query.sources[0].call;
@@ -279,8 +280,6 @@ RoutinePointer get_sole_routine(const Plan& plan) {
   }
   return call->row_function->routine;
 }
-
-}  // namespace
 
 std::optional<ProgramSource> ProgramSource::from_plan(const Plan& plan, const FormatContext& time) {
   const bool is_candidate =

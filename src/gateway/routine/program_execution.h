@@ -37,4 +37,7 @@ class ProgramSource {
 std::vector<std::string> describe_requests(const Plan& plan, const FormatContext& time,
                                            ClusterContext& cluster, SessionTask& task);
 
+// Precondition: `plan` has is_sole_call.
+RoutinePointer get_sole_routine(const Plan& plan);
+
 }  // namespace tessdb::gateway

@@ -5,7 +5,8 @@ namespace tessdb::gateway {
 bool ProgramSteps::list_steps(const SingleProgram& program, ExpressionEvaluator& evaluator,
                               RowView results) {
   using Kind = SingleProgram::StepSource::Kind;
-  entries_.clear();
+  steps_.clear();
+  sources_.clear();
   std::set<const SqlTable*> tables_with_added_entries;
   for (const SingleProgram::StepSource& source : program.step_sources) {
     if (evaluator.evaluate_expression(*source.guard, results).get_view() != ValueView(true)) {
@@ -29,15 +30,24 @@ bool ProgramSteps::list_steps(const SingleProgram& program, ExpressionEvaluator&
     if (step.adds_unique_entries) {
       tables_with_added_entries.insert(step.table.get());
     }
-    entries_.push_back({&source, std::move(step)});
+    steps_.push_back(std::move(step));
+    sources_.push_back(&source);
   }
   return true;
 }
 
 bool ProgramSteps::lock_rows(SqlTransaction& transaction, const TransactionResult& reply) const {
   bool has_new_lock = false;
-  for (const auto& [source, step] : entries_) {
+  for (std::size_t step_index = 0; step_index < steps_.size(); ++step_index) {
+    const Step& step = steps_[step_index];
+    const SingleProgram::StepSource* source = sources_[step_index];
+    const std::span<const Step> earlier_steps = std::span(steps_).first(step_index);
+    if (!source->locks_rows && !transaction.needs_write_lock(step, earlier_steps)) {
+      continue;
+    }
+    has_new_lock |= transaction.lock_written_rows(earlier_steps);
     if (!source->locks_rows) {
+      has_new_lock |= transaction.lock_selected_rows(step);
       continue;
     }
     const TableOperation& plan = *source->plan;
@@ -70,8 +80,8 @@ bool ProgramSteps::lock_rows(SqlTransaction& transaction, const TransactionResul
 }
 
 void ProgramSteps::add_steps(SqlTransaction& transaction, const TransactionResult& reply) {
-  for (auto& [source, step] : std::exchange(entries_, {})) {
-    transaction.add_executed_step(std::move(step), reply[source->operation]);
+  for (std::size_t index = 0; Step & step : std::exchange(steps_, {})) {
+    transaction.add_executed_step(std::move(step), reply[sources_[index++]->operation]);
   }
 }
 

@@ -12,17 +12,14 @@ class ProgramSteps {
   // Returns false if the general path would have needed other steps. `results` has all of
   // SingleProgram::results, and `evaluator` the parameters.
   bool list_steps(const SingleProgram& program, ExpressionEvaluator& evaluator, RowView results);
-  // Takes the locks of FOR UPDATE. Returns true if one is new, so that `reply` may be outdated.
+  // Takes the locks of FOR UPDATE and of writes. Returns true if one is new, so that `reply` may be
+  // outdated.
   bool lock_rows(SqlTransaction& transaction, const TransactionResult& reply) const;
   void add_steps(SqlTransaction& transaction, const TransactionResult& reply);
 
  private:
-  struct Entry {
-    const SingleProgram::StepSource* source = nullptr;
-    Step step;
-  };
-
-  std::vector<Entry> entries_;
+  std::vector<Step> steps_;
+  std::vector<const SingleProgram::StepSource*> sources_;  // Parallel to `steps_`.
 };
 
 }  // namespace tessdb::gateway

@@ -34,10 +34,14 @@ void RoutineRunner::check_call(const Routine& routine) const {
   }
 }
 
-void RoutineRunner::check_access(const Plan& plan) const {
+void RoutineRunner::check_privileges(const Plan& plan) const {
   if (needs_grants()) {
     std::ranges::for_each(plan.required_grants, [&](const Grant& grant) { check_grant(grant); });
   }
+}
+
+void RoutineRunner::check_access(const Plan& plan) const {
+  check_privileges(plan);
   if (plan.has_write() || (plan.locks_rows() && !plan.tables.empty())) {
     check_writable_();
   }

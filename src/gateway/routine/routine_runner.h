@@ -24,6 +24,10 @@ class RoutineRunner final : public RoutineCaller {
   void check_access(const Plan& plan) const;
   void check_program_access(const SingleProgram& program) const;
 
+  // Both check only privileges, so they accept a write in a read-only transaction.
+  void check_privileges(const Plan& plan) const;
+  void check_call(const Routine& routine) const;
+
   void call_routine(const RoutinePointer& routine, RowView arguments,
                     const ExecutionContext& context, RowSink sink) override;
   std::optional<std::uint64_t> run_as_program(const Plan& plan, const ExecutionContext& context,
@@ -40,7 +44,6 @@ class RoutineRunner final : public RoutineCaller {
  private:
   [[nodiscard]] bool needs_grants() const { return role_ < Role::kWrite && !has_definer_rights_; }
   void check_grant(const Grant& required) const;
-  void check_call(const Routine& routine) const;
   void run_routine(const RoutinePointer& routine, RowView arguments,
                    const ExecutionContext& context, RowSink sink);
 

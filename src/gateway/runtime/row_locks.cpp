@@ -107,6 +107,24 @@ bool RowLockTable::try_acquire_lock(std::uint64_t key, SessionTask& task, Holder
   return lock.owner == holder;
 }
 
+std::optional<bool> RowLockTable::try_share_lock(std::uint64_t key, SessionTask& task,
+                                                 HolderPointer& holder, bool overtakes_waiters) {
+  renew_holder(holder, task);
+  Shard& shard = shards_[key % shards_.size()];
+  const std::lock_guard guard(shard.mutex);
+  Lock& lock = shard.locks[key];
+  if (lock.owner && lock.owner->task == &task && !lock.owner->is_revoked) {
+    return std::nullopt;
+  }
+  if (!lock.is_free(Mode::kCommit) || (!lock.waiters.empty() && !overtakes_waiters)) {
+    return false;
+  }
+  const TimePoint grant_time = lock.grant_time;  // The lease of the first waiter must still end.
+  lock.grant_to(holder, Mode::kCommit);
+  lock.grant_time = lock.waiters.empty() ? lock.grant_time : grant_time;
+  return true;
+}
+
 void RowLockTable::wait_for_current_holders(std::uint64_t key, SessionTask& task) {
   std::vector<std::weak_ptr<Holder>> holders;
   {
@@ -203,10 +221,38 @@ void RowLockTable::Shard::pass_on_lock(std::uint64_t key, Lock& lock) {
   }
 }
 
-RowLockSet::~RowLockSet() {
+RowLockSet::~RowLockSet() { release_all_locks(); }
+
+void RowLockSet::release_all_locks() {
   for (const std::uint64_t key : keys_) {
     table_.release_lock(key, mode_, task_);
   }
+  keys_.clear();
+}
+
+void RowLockSet::acquire_locks_together(std::vector<std::uint64_t> keys) {
+  constexpr int kMaxRoundCount = 16;  // Then it keeps its locks, so that it cannot starve.
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  std::optional<std::uint64_t> awaited_key;
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    const auto busy_key = std::ranges::find_if(keys, [&](std::uint64_t key) {
+      const std::optional<bool> is_acquired =
+          key == awaited_key ? std::nullopt : table_.try_share_lock(key, task_, holder_, round > 0);
+      if (is_acquired == true) {
+        keys_.push_back(key);
+      }
+      return is_acquired == false;
+    });
+    if (busy_key == keys.end()) {
+      return;
+    }
+    release_all_locks();
+    awaited_key = *busy_key;
+    acquire_locks({*busy_key});
+  }
+  release_all_locks();
+  acquire_locks(std::move(keys));
 }
 
 bool RowLockSet::acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_waiters) {

@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 
 #include "gateway/runtime/session_task.h"
@@ -44,6 +45,10 @@ class RowLockTable {
                     HolderPointer& holder, bool overtakes_waiters);
   // Takes a row's lock in Mode::kExclusive if it is free. Returns true if `task` now owns it.
   bool try_acquire_lock(std::uint64_t key, SessionTask& task, HolderPointer& holder);
+  // Likewise in Mode::kCommit, for a lock that `task` does not own. Returns std::nullopt if it
+  // does.
+  std::optional<bool> try_share_lock(std::uint64_t key, SessionTask& task, HolderPointer& holder,
+                                     bool overtakes_waiters);
   // Waits, without delaying anyone, until those who hold `key` in Mode::kCommit now have released
   // it. After kLockLease, they lose it. `key` has Scope::kTable.
   void wait_for_current_holders(std::uint64_t key, SessionTask& task);
@@ -94,11 +99,16 @@ class RowLockSet {
 
   // Returns true if one of the locks is new.
   bool acquire_locks(std::vector<std::uint64_t> keys, bool overtakes_waiters = false);
+  // Holds none of the locks while it waits for one, because their owners take them in any order.
+  // Preconditions: the mode is kCommit, and the set is empty.
+  void acquire_locks_together(std::vector<std::uint64_t> keys);
   // Returns false if another session holds the lock. Precondition: the mode is kExclusive.
   bool try_acquire_lock(std::uint64_t key);
   void release_lock(std::uint64_t key);
 
  private:
+  void release_all_locks();
+
   RowLockTable& table_;
   RowLockTable::Mode mode_;
   RowLockTable::Scope scope_;

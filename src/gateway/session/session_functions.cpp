@@ -94,8 +94,14 @@ std::int64_t SqlSession::allocate_sequence_values(const std::string& table,
                                                   const std::string& column, std::size_t count) {
   require_write_access(identity_.role);  // The plan names the privilege that it needs.
   check_transaction_size(count, 0);
-  return cluster_.call_client<std::int64_t>(task_, &AsyncClient::allocate_sequence_values_async,
-                                            table, column, static_cast<std::uint32_t>(count));
+  if (const std::optional<std::int64_t> value = history_.reuse_allocation(table, column, count)) {
+    return *value;
+  }
+  const auto first_value =
+      cluster_.call_client<std::int64_t>(task_, &AsyncClient::allocate_sequence_values_async, table,
+                                         column, static_cast<std::uint32_t>(count));
+  history_.record_allocation({table, column, count, first_value});
+  return first_value;
 }
 
 }  // namespace tessdb::gateway

@@ -32,6 +32,14 @@ bool ends_failed_block(const ParseNode& statement) {
          kind == "TRANS_STMT_ROLLBACK_TO";
 }
 
+// Returns true if a repetition of the block needs nothing of this utility statement.
+bool is_omissible_in_history(const ParseNode& statement, bool is_history_empty) {
+  const std::string_view type = statement.get_type();
+  return type == "TransactionStmt"
+             ? !statement["savepoint_name"] && (is_history_empty || !statement["options"])
+             : type == "DeallocateStmt" || (type == "VariableSetStmt" && is_history_empty);
+}
+
 // Returns false for a lost connection, a conflict, a lack of resources and an interruption.
 bool can_depend_on_schema(const SqlError& error) {
   constexpr std::array<std::string_view, 4> kIndependentClasses = {"08", "40", "53", "57"};
@@ -124,8 +132,13 @@ std::string SqlSession::execute_statement(SqlStatement& statement,
   get_transaction().begin_statement(!savepoints_.empty());
   const Invocation invocation{statement, parameters,
                               ends_batch && state_ == State::kIdle && !staged_tables_, channel};
-  return statement.plan && is_plannable(statement.node) ? execute_query(invocation)
-                                                        : execute_utility(invocation);
+  if (statement.plan && is_plannable(statement.node)) {
+    return execute_query(invocation);
+  }
+  if (!is_omissible_in_history(statement.node, history_.get_entries().empty())) {
+    history_.invalidate();
+  }
+  return execute_utility(invocation);
 }
 
 std::string SqlSession::prefetch_query(SqlStatement& statement,
@@ -137,6 +150,7 @@ std::string SqlSession::prefetch_query(SqlStatement& statement,
   try {
     return execute_query({statement, parameters, false, channel});
   } catch (const SqlError&) {
+    history_.invalidate();
     transaction_->discard_unexecuted_steps();
     throw;
   }
@@ -305,13 +319,14 @@ void SqlSession::end_transaction(bool commits) {
     record_commit(
         staged_tables_->publish_tables(settings_.is_enabled(Setting::kWaitForDurability)));
   } else if (transaction_ && commits) {
-    transaction_->begin_statement(false);
-    get_transaction().commit();
+    commit_block();
   }
   if (transaction_ && transaction_->get_commit_epoch()) {
     record_commit(transaction_->get_commit_epoch().value());
   }
   transaction_.reset();
+  history_ = {};
+  repetition_count_ = 0;
   staged_tables_.reset();
   settings_.end_transaction(commits);
 }
@@ -380,6 +395,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
       task_.yield_periodically();
     }
     has_sent_row = true;
+    history_.record_row(row);
     sink(row);
   };
   const TimePoint start_time = read_clock();
@@ -387,6 +403,9 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
   policy.prepare_retry(std::nullopt, !is_repeatable);
   const auto check_writable = [this] { require_write_access(Role::kRestricted); };
   RoutineRunner routines(identity_.role, identity_.grants, check_writable);
+  const bool is_whole_transaction = invocation.ends_transaction && is_first;
+  // The error of a prefetched query does not end its transaction, so that must stay valid.
+  const bool may_repeat_block = !transaction.can_outlive_error();
   for (int attempt = 0;; ++attempt) {
     update_plan(invocation.statement);
     std::shared_ptr<const Plan> plan = invocation.statement.plan;
@@ -395,13 +414,19 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     }
     routines.check_access(*plan);
     routines.take_notices();
+    transaction.begin_client_statement(!invocation.ends_transaction &&
+                                       may_write(identity_.role, identity_.grants));
+    if (!is_whole_transaction) {
+      history_.begin_attempt(plan);
+    }
+    std::optional<SqlError> block_conflict;
     ExpressionEvaluator evaluator(*this, invocation.parameters);
     const ExecutionContext context{cluster_,
                                    task_,
                                    transaction,
                                    evaluator,
                                    invocation.ends_transaction,
-                                   invocation.ends_transaction && is_first && !policy.is_large(),
+                                   is_whole_transaction && !policy.is_large(),
                                    may_write(identity_.role, identity_.grants),
                                    &routines,
                                    !invocation.ends_transaction && is_first && !policy.is_large() &&
@@ -411,10 +436,12 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
       const std::uint64_t row_count =
           run_confirmed_plan(invocation.statement, *plan, context, send_row, run);
       send_routine_notices(invocation, routines);
+      history_.finish_attempt(invocation.parameters, row_count);
       return row_count;
     } catch (const SqlError& error) {
-      const bool is_conflict = is_first ? error.code == sqlstate::kSerializationFailure
-                                        : dynamic_cast<const StatementConflict*>(&error) != nullptr;
+      const bool is_conflict = is_first || transaction.has_client_statement_conflict()
+                                   ? error.code == sqlstate::kSerializationFailure
+                                   : dynamic_cast<const StatementConflict*>(&error) != nullptr;
       const Duration elapsed = read_clock() - start_time;
       const bool exceeds_limit = error.code == sqlstate::kProgramLimitExceeded;
       const bool becomes_large = exceeds_limit && plan->may_write() && !policy.is_large() &&
@@ -430,20 +457,24 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
       // A large statement can take that long by itself. Its first retry makes its competitors wait.
       const bool has_time = elapsed <= kRetryDuration || becomes_large ||
                             (policy.is_large() && attempt < kMinLargeAttemptCount);
-      if (!(is_conflict || has_fallback || becomes_large) || error.is_raised || has_sent_row ||
-          transaction.has_used_id() || !has_time) {
+      if (!is_conflict && may_repeat_block && can_repeat_block(error)) {
+        block_conflict = error;
+      }
+      if (!(is_conflict || block_conflict || has_fallback || becomes_large) || error.is_raised ||
+          has_sent_row || transaction.has_used_id() || !has_time) {
         send_routine_notices(invocation, routines);
         throw;
       }
       policy.prepare_retry(has_fallback ? plan->fallback : std::nullopt, becomes_large);
     }
-    transaction.discard_statement();
+    block_conflict ? repeat_block(*block_conflict) : transaction.discard_statement();
     task_.sleep_for(attempt < kImmediateRetryCount ? 0ms : 1ms);
   }
 }
 
-void SqlSession::send_routine_notices(const Invocation& invocation, RoutineRunner& routines) const {
+void SqlSession::send_routine_notices(const Invocation& invocation, RoutineRunner& routines) {
   for (const auto& [severity, content] : routines.take_notices()) {
+    history_.record_notice(content);
     if (severity == "INFO") {
       invocation.channel.send_notice(severity, content);
     } else {

@@ -3,6 +3,7 @@
 #include "engine/program/catalog_change.h"
 #include "gateway/executor/plan_executor.h"
 #include "gateway/executor/staged_tables.h"
+#include "gateway/session/block_history.h"
 #include "gateway/session/session_settings.h"
 #include "protocol/actor.h"
 
@@ -132,8 +133,17 @@ class SqlSession final : public SessionContext {
   // Unless it `is_repeatable`, the statement runs once, as a large one.
   std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink, PlanRunner run,
                                  bool is_repeatable = true);
-  void send_routine_notices(const Invocation& invocation, RoutineRunner& routines) const;
+  void send_routine_notices(const Invocation& invocation, RoutineRunner& routines);
   std::string execute_query(const Invocation& invocation);
+
+  // block_repetition.cpp
+  [[nodiscard]] bool can_repeat_block(const SqlError& error) const;
+  // Returns true if that statement of the history has its first outcome again.
+  bool repeat_statement(std::size_t index);
+  // Restarts the transaction with the statements of the history. Throws `conflict` if one has
+  // another outcome; the transaction must then be discarded.
+  void repeat_block(const SqlError& conflict);
+  void commit_block();
 
   // session_functions.cpp
   void record_commit(Epoch epoch);
@@ -192,6 +202,8 @@ class SqlSession final : public SessionContext {
   State state_ = State::kIdle;
   TransactionLeases leases_{cluster_.client};
   std::optional<SqlTransaction> transaction_;
+  BlockHistory history_;
+  int repetition_count_ = 0;  // Of the current transaction.
   std::optional<StagedTables> staged_tables_;
   std::vector<Savepoint> savepoints_;
   std::uint64_t last_savepoint_number_ = 0;

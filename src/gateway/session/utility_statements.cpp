@@ -6,6 +6,7 @@
 #include "gateway/planner/plan_description.h"
 #include "gateway/routine/object_statements.h"
 #include "gateway/routine/program_execution.h"
+#include "gateway/routine/routine_runner.h"
 #include "gateway/session/sql_session.h"
 
 namespace tessdb::gateway {
@@ -63,6 +64,12 @@ std::string SqlSession::execute_explain(const Invocation& invocation) {
   cluster_.refresh_schema(task_);
   update_plan(invocation.statement);
   const std::shared_ptr<const Plan> plan = invocation.statement.plan;
+  const auto allow_writes = [] {};
+  const RoutineRunner routines(identity_.role, identity_.grants, allow_writes);
+  routines.check_privileges(*plan);
+  if (plan->is_sole_call) {
+    routines.check_call(*get_sole_routine(*plan));
+  }
   std::vector<std::string> lines = describe_plan(*plan);
   std::ranges::move(describe_requests(*plan, get_format_context(), cluster_, task_),
                     std::back_inserter(lines));
