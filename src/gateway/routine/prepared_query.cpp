@@ -233,10 +233,12 @@ std::vector<SqlType> list_declared_types(const RoutineBody& body) {
 }
 
 Value get_initial_value(const RoutineBody& body, Slot slot) {
-  return slot == body.found_slot                         ? Value(false)
-         : slot == body.row_count_slot                   ? Value(0)
-         : body.variables[slot].type == SqlTypeId::kVoid ? Value("")
-                                                         : Value();
+  // As in PostgreSQL, a function in SQL returns null for void.
+  const bool is_void = body.variables[slot].type == SqlTypeId::kVoid && body.routine->is_plpgsql;
+  return slot == body.found_slot       ? Value(false)
+         : slot == body.row_count_slot ? Value(0)
+         : is_void                     ? Value("")
+                                       : Value();
 }
 
 std::shared_ptr<const RoutineBody> RoutineCache::get_body(const RoutinePointer& routine,
