@@ -203,13 +203,13 @@ class OfflinePlanner {
   // Going offline fails requests, so it waits for a replica that may be about to answer.
   [[nodiscard]] bool has_waited_for_promotion() const {
     const auto cannot_serve_soon = [&](NodeId node) {
-      const PeerState& peer_reports = peer_reports_.get_node(node);
+      const PeerState& peer = peer_reports_.get_node(node);
       // A firewall refuses connections too, and then a witness still reaches the node.
       const Member* live = find_member(group_.live, node);
-      return (peer_reports.is_refusing &&
+      return (peer.is_refusing &&
               (live == nullptr ||
                std::ranges::count(list_witness_suspicions(*live), Fault::kNone) == 0)) ||
-             peer_reports_.find_log_state({node, peer_reports.incarnation}) == LogState::kUnusable;
+             peer_reports_.find_log_state({node, peer.incarnation}) == LogState::kUnusable;
     };
     const auto is_overdue = [&](Member member) {
       return peer_reports_.get_node(member.node).is_overdue || builder_.is_connected(member) ||
@@ -298,11 +298,10 @@ class OfflinePlanner {
     assign_holders(group_.seal.emplace(Seal{.term = next_.number}), choose_holder_group().value());
     group_.seal.value().expects_takeover =
         std::ranges::any_of(peer_reports_.get_members(group_id_), [&](NodeId node) {
-          const PeerState& peer_reports = peer_reports_.get_node(node);
+          const PeerState& peer = peer_reports_.get_node(node);
           return (group_.is_promoting || find_member(group_.live, node) == nullptr) &&
-                 !peer_reports.is_refusing &&
-                 peer_reports_.find_log_state({node, peer_reports.incarnation}) !=
-                     LogState::kUnusable;
+                 !peer.is_refusing &&
+                 peer_reports_.find_log_state({node, peer.incarnation}) != LogState::kUnusable;
         });
     builder_.add_cause(fmt::format("sealing group {}, which has no working replica", group_id_));
   }
@@ -425,9 +424,8 @@ class OfflinePlanner {
     if (!replica) {
       // Another proposer may reach the replica, and would start the return again at once.
       if (std::ranges::any_of(peer_reports_.get_members(group_id_), [&](NodeId node) {
-            const PeerState& peer_reports = peer_reports_.get_node(node);
-            return peer_reports.report == nullptr && !peer_reports.is_refusing &&
-                   !peer_reports.is_overdue;
+            const PeerState& peer = peer_reports_.get_node(node);
+            return peer.report == nullptr && !peer.is_refusing && !peer.is_overdue;
           })) {
         return;
       }

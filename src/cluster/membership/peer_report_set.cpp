@@ -8,9 +8,9 @@ namespace {
 std::vector<Member> list_ready_successors(const View& view, const std::vector<PeerState>& nodes) {
   std::vector<Member> successors;
   for (NodeId node; node.value < nodes.size(); ++node.value) {
-    const PeerState& peer_reports = nodes[node.value];
-    if (peer_reports.report != nullptr && is_successor_ready(view, node, *peer_reports.report)) {
-      successors.push_back({node, peer_reports.incarnation});
+    const PeerState& peer = nodes[node.value];
+    if (peer.report != nullptr && is_successor_ready(view, node, *peer.report)) {
+      successors.push_back({node, peer.incarnation});
     }
   }
   return successors;
