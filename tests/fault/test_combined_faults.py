@@ -18,26 +18,30 @@ def loaded_cluster(start_cluster):
     return cluster
 
 
-def check_only_second_group_is_offline(cluster):
+def check_only_other_group_is_offline(cluster, node_id):
+    """Reads one status, so the processes must not be descheduled for the quorum timeout."""
     cluster.wait_for_status(lambda status: status["offline_groups"], "an offline group")
     cluster.wait_for_durable_epochs(30)  # Exceeds the quorum timeout.
     status = cluster.get_status()
     assert status["serving"] and len(status["offline_groups"]) == 1
-    assert status["nodes"][0]["state"] == "live"
+    assert status["nodes"][node_id - 1]["state"] == "live"
 
 
+@pytest.mark.timing
 def test_silent_rack_and_broken_link_to_arbitrator(loaded_cluster):
     links = [(silent, other) for silent in (2, 4) for other in (ARBITRATOR, 1, 3)]
     links.append((3, ARBITRATOR))
     loaded_cluster.network.block_links(links + [link[::-1] for link in links])
-    check_only_second_group_is_offline(loaded_cluster)
+    check_only_other_group_is_offline(loaded_cluster, 1)
 
 
+@pytest.mark.timing
 def test_broken_link_between_nodes_without_peers(loaded_cluster):
     loaded_cluster.kill_nodes(2, 4)
     loaded_cluster.wait_for_durable_epochs(3)
+    leader_id = loaded_cluster.get_status()["leader"]  # Node 1, unless it was suspended earlier.
     loaded_cluster.network.split([1], [3])
-    check_only_second_group_is_offline(loaded_cluster)
+    check_only_other_group_is_offline(loaded_cluster, leader_id)
 
 
 def test_recovery_after_recent_admission_and_lost_watermark(start_cluster):

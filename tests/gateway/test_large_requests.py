@@ -89,6 +89,7 @@ CASES = {
 }
 
 
+@pytest.mark.timing  # Each write must commit within the default timeout of the gateway.
 @pytest.mark.parametrize("name", CASES)
 def test_repeated_query_beside_writes(shared_cluster, server, name):
     pids = [shared_cluster.get_pid(node_id) for node_id in shared_cluster.node_ids]
