@@ -67,7 +67,7 @@ Status Cluster::start() {
   if (options_.has_expiry_workload) {
     expiry_workload_.emplace(simulation_.get_scheduler(), simulation_.get_random().draw_bits(),
                              draw_client);
-    expiry_workload_->start_writes();
+    expiry_workload_->start_transactions();
   }
   if (options_.has_range_workload) {
     range_workload_.emplace(simulation_.get_scheduler(), simulation_.get_random().draw_bits(),
@@ -217,7 +217,7 @@ Status Cluster::finish() {
   TESSDB_RETURN_IF_ERROR(wait_until_healthy());
   set_load(0);
   if (expiry_workload_) {
-    expiry_workload_->stop_writes();
+    expiry_workload_->stop_transactions();
   }
   if (range_workload_) {
     range_workload_->stop_transactions();

@@ -23,7 +23,7 @@ void ExpiryWorkload::create_table(AsyncClient& client, const StatusCallback& cal
       [callback](const TransactionResult& result) { callback(result.get_status()); });
 }
 
-void ExpiryWorkload::start_writes() {
+void ExpiryWorkload::start_transactions() {
   if (is_stopped_) {
     return;
   }
@@ -32,7 +32,7 @@ void ExpiryWorkload::start_writes() {
     scheduler_.schedule_after(random_.draw_duration({1ms, 50ms}),
                               [this, key = last_key_] { renew_row(key); });
   }
-  scheduler_.schedule_after(random_.draw_duration({{}, 40ms}), [this] { start_writes(); });
+  scheduler_.schedule_after(random_.draw_duration({{}, 40ms}), [this] { start_transactions(); });
 }
 
 Status ExpiryWorkload::check_rows() {
@@ -62,8 +62,7 @@ void ExpiryWorkload::insert_row(std::int64_t key) {
   program.insert(kExpiryTable, {parameter(0)})
       .set("code", parameter(1))
       .set("expiry_time", kExpiredTime);
-  draw_client_(random_).get_library().execute_async(program, {key, -key}, {},
-                                                    [](const TransactionResult&) {});
+  draw_library().execute_async(program, {key, -key}, {}, [](const TransactionResult&) {});
 }
 
 void ExpiryWorkload::renew_row(std::int64_t key) {
@@ -72,12 +71,12 @@ void ExpiryWorkload::renew_row(std::int64_t key) {
   }
   Program program;
   program.update(kExpiryTable, {parameter(0)}).set("expiry_time", kRenewedTime);
-  draw_client_(random_).get_library().execute_async(
-      program, {key}, {.waits_for_durability = true}, [this, key](const TransactionResult& result) {
-        if (result.has_results() && result[0].has_row()) {
-          renewed_keys_.insert(key);
-        }
-      });
+  draw_library().execute_async(program, {key}, {.waits_for_durability = true},
+                               [this, key](const TransactionResult& result) {
+                                 if (result.has_results() && result[0].has_row()) {
+                                   renewed_keys_.insert(key);
+                                 }
+                               });
 }
 
 Result<ExpiryWorkload::Snapshot> ExpiryWorkload::read_snapshot() {
@@ -98,7 +97,7 @@ Result<ExpiryWorkload::Snapshot> ExpiryWorkload::read_snapshot() {
     }
   };
   std::optional<Status> status;
-  draw_client_(random_).get_recording_client().scan_tables(
+  draw_client().get_recording_client().scan_tables(
       std::move(queries), add_page,
       [&](const Result<Epoch>& epoch) { status = epoch.get_status(); });
   const bool has_completed = scheduler_.run_until([&] { return status.has_value(); }, 1min);

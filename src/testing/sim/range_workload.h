@@ -1,9 +1,6 @@
 #pragma once
 
-#include <functional>
-
-#include "testing/sim/load_client.h"
-#include "testing/sim_kernel/scheduler.h"
+#include "testing/sim/background_workload.h"
 
 namespace tessdb::sim {
 
@@ -13,24 +10,18 @@ namespace tessdb::sim {
 // - A range read includes each write that was acknowledged before it, unless a recovery lost that.
 // - A sequence gives no value to two rows, even across a recovery.
 // Meanwhile it builds and drops an index and a unique key of the coins.
-class RangeWorkload {
+class RangeWorkload : public BackgroundWorkload {
  public:
-  using ClientSelector = std::function<LoadClient&(Random&)>;
-
-  // Must outlive every run of `scheduler` and the clients' unfinished calls.
-  RangeWorkload(Scheduler& scheduler, std::uint64_t seed, ClientSelector draw_client)
-      : scheduler_(scheduler), random_(seed), draw_client_(std::move(draw_client)) {}
+  using BackgroundWorkload::BackgroundWorkload;
 
   static void create_tables(AsyncClient& client, const StatusCallback& callback);
 
   // Precondition: the creation of the tables is durable.
   void start_transactions();
-  void stop_transactions() { is_stopped_ = true; }
   // Runs the scheduler for the final reads. Returns the first violation of the whole run.
   Status check_invariants();
 
  private:
-  AsyncClient& draw_library() { return draw_client_(random_).get_library(); }
   void execute_program(const Program& program, TransactionCallback callback = nullptr);
   void report_violation(std::string message);
 
@@ -48,10 +39,6 @@ class RangeWorkload {
   void change_schema();
   void check_unique_key(const StatusCallback& callback);
 
-  Scheduler& scheduler_;
-  Random random_;
-  ClientSelector draw_client_;
-  bool is_stopped_ = false;
   bool is_changing_schema_ = false;
   std::int64_t last_id_ = 1000;
   // The generation and the value of the highest acknowledged sum of the coins' transfer counts.

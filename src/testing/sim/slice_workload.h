@@ -3,8 +3,7 @@
 #include <functional>
 
 #include "client/slices/sliced_transaction.h"
-#include "testing/sim/load_client.h"
-#include "testing/sim_kernel/scheduler.h"
+#include "testing/sim/background_workload.h"
 
 namespace tessdb::sim {
 
@@ -13,19 +12,14 @@ namespace tessdb::sim {
 // amounts, and move shares to new keys. So every read and scan must find:
 // - all shares, with the same round, the initial total amount, and consecutive serial numbers;
 // - each round that was acknowledged before it, unless a recovery lost that.
-class SliceWorkload {
+class SliceWorkload : public BackgroundWorkload {
  public:
-  using ClientSelector = std::function<LoadClient&(Random&)>;
-
-  // Must outlive every run of `scheduler` and the clients' unfinished calls.
-  SliceWorkload(Scheduler& scheduler, std::uint64_t seed, ClientSelector draw_client)
-      : scheduler_(scheduler), random_(seed), draw_client_(std::move(draw_client)) {}
+  using BackgroundWorkload::BackgroundWorkload;
 
   static void create_tables(AsyncClient& client, const StatusCallback& callback);
 
   // Precondition: the creation of the tables is durable.
   void start_transactions();
-  void stop_transactions() { is_stopped_ = true; }
   // Runs the scheduler for a last sliced transaction and read. Returns the first violation.
   Status check_invariants();
 
@@ -38,7 +32,6 @@ class SliceWorkload {
     std::int64_t amount = 0;
   };
 
-  AsyncClient& draw_library() { return draw_client_(random_).get_library(); }
   void report_violation(std::string message);
   void check_status(const Status& status);
   void check_shares(std::string_view source, const std::vector<Share>& shares,
@@ -61,10 +54,6 @@ class SliceWorkload {
   void commit_round(AsyncClient& client, const Transaction& transaction,
                     const StatusCallback& callback);
 
-  Scheduler& scheduler_;
-  Random random_;
-  ClientSelector draw_client_;
-  bool is_stopped_ = false;
   std::size_t running_count_ = 0;  // Of sliced transactions.
   std::int64_t last_id_ = 1000;
   std::pair<std::uint32_t, std::int64_t> acknowledged_round_;  // With its generation.
