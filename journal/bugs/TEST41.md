@@ -12,4 +12,5 @@
   8 attempts.
 - **Still open:** a read whose request has at most 64 KiB (see TEST43) and that blocks a worker for longer than `link_timeout` is resent and runs several times.
   `docs/reference/limits.md` advises a higher timeout on slow machines. Joining the copies needs an identity for reads, and was not tried.
-- **Test:** that test, unchanged.
+- **Test:** that test. Its writes must commit within the gateway's timeout, so it has the marker `timing` and runs on an idle machine.
+  It passed 2 of 2 runs beside 8 busy loops on 4 cores, and failed when each node had 3% of a core: writes timed out, and no answer was wrong.
