@@ -97,3 +97,13 @@ sent 15 GB to store 2 GB.
 | Both | 6 nodes on loopback, 500,000 devices, three alternating runs on a busy machine | 7.1, 5.3, 3.7 s | 4.0, 4.9, 3.7 s |
 
 The window leaves a standing queue of 100 ms at the slowest link, so that node can still be suspended as slow. Its catch-up then fills the link again.
+
+**A wrong guess: a batch's latency shows the queue of its group.** On 96 machines, 15 of them with 55 to 70% steal, the windows stayed at their minimum, and eight loaders stored 100 MB/s. A batch with a
+unique key commits in all partitions, so it took 0.6 s whatever the window was. The sample is now the latency of a read of the batch's first key, which is sent just before it. Tables with generated keys
+have no such key. They keep the batch's latency, with a window for every four partitions. The minimum window also doubled to 512 KiB; the two changes were not timed apart.
+
+| One run each, with membership timeouts of 1 to 3 s | No window | The batch's latency | The read's latency |
+|---|---|---|---|
+| 12 nodes, four of them stopped for 55% of the time; 400,000 devices | 10.0 s | 15.8 s | 12.5 s |
+| 6 nodes, two with links of 10 MB/s; 10 loaders; 250,000 devices | Over 50 s | 27.3 s | 26.7 s |
+| ... the longest queue | 1,170 ms | 86 ms | 211 ms |

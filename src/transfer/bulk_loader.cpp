@@ -19,6 +19,8 @@ constexpr std::size_t kQueuesPerPartition = 2;
 constexpr std::size_t kMaxBatchRowCount = 512;
 constexpr std::size_t kMaxBatchSize = kMiB;
 constexpr std::size_t kSealedBatchesPerQueue = 2;  // On average.
+// A batch with generated keys writes to all groups, so its queue stands for no particular one.
+constexpr std::size_t kQueuesPerWindowWithoutKeys = 8;
 // A cluster refuses low-priority writes while it is busy or its disks lag.
 constexpr Duration kRefusalTimeout = 120s;
 constexpr Duration kRetryDelay = 20ms;
@@ -47,6 +49,16 @@ void skip_time_zone_checks(Operation& operation) {
   operation.conditions.push_back({true, ConditionAction::kSkipTimeZoneChecks});
 }
 
+Program make_probe_program(const TableSchema& table) {
+  std::vector<Expression> key;
+  while (key.size() < table.primary_key.size()) {
+    key.push_back(parameter(key.size()));
+  }
+  Program program;
+  program.read(table.name, key).returning_columns({table.primary_key.front()});
+  return program;
+}
+
 }  // namespace
 
 BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::string> columns,
@@ -59,6 +71,13 @@ BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::strin
       queues_(table_.is_reference ? 1 : client.get_partition_count() * kQueuesPerPartition) {
   for (const std::string& name : table_.primary_key) {
     key_indexes_.push_back(std::ranges::find(columns_, name) - columns_.begin());
+  }
+  if (has_generated_key()) {
+    for (std::size_t index = 0; index < queues_.size(); ++index) {
+      queues_[index].group = {static_cast<std::uint16_t>(index / kQueuesPerWindowWithoutKeys)};
+    }
+  } else if (!table_.is_reference) {
+    probe_.emplace(make_probe_program(table_));
   }
 }
 
@@ -111,7 +130,7 @@ Status BulkLoader::flush_rows() {
   for (Queue* queue : open_queues) {
     seal_batch(*queue);
   }
-  while (sent_batch_count_ > 0 || (error_.is_ok() && sealed_batch_count_ > 0)) {
+  while (sent_batch_count_ + sent_probe_count_ > 0 || (error_.is_ok() && sealed_batch_count_ > 0)) {
     poll_client(kRetryDelay);
   }
   return error_;
@@ -205,16 +224,43 @@ void BulkLoader::send_first_batch(Queue& queue, LoadWindow& window) {
   const PreparedTransaction& transaction = queue.check_violation.is_ok()
                                                ? get_transaction(batch.size())
                                                : prepare_any_zone_transaction();
+  const std::size_t size = batch.get_bytes().size();
+  const bool has_probe = probe_.has_value();
+  if (has_probe) {
+    send_probe(window, size);
+  }
   client_.execute_async(
       transaction, values_, {.priority = Priority::kLow},
-      [this, &queue, &window, size = batch.get_bytes().size(),
+      [this, &queue, &window, size, has_probe,
        send_time = std::chrono::steady_clock::now()](const TransactionResult& result) {
+        window.remove_batch(size);
         if (is_retryable(result.get_code())) {
           window.record_refusal(size);
-        } else {
-          window.record_answer(size, std::chrono::steady_clock::now() - send_time);
+        } else if (!has_probe) {
+          window.record_latency(size, std::chrono::steady_clock::now() - send_time);
         }
         handle_result(queue, result);
+      });
+}
+
+// A batch with a unique key commits in all partitions, so it takes as long as the slowest host. A
+// read ahead of it waits only in the queues of its own group.
+void BulkLoader::send_probe(LoadWindow& window, std::size_t batch_size) {
+  std::vector<ValueView> key;
+  for (const std::size_t index : key_indexes_) {
+    key.push_back(values_[index]);
+  }
+  ++sent_probe_count_;
+  client_.execute_async(
+      PreparedTransaction(probe_.value()), key, {},
+      [this, &window, batch_size,
+       send_time = std::chrono::steady_clock::now()](const TransactionResult& result) {
+        --sent_probe_count_;
+        if (result.is_ok()) {
+          window.record_latency(batch_size, std::chrono::steady_clock::now() - send_time);
+        } else if (!is_retryable(result.get_code()) && !is_caused_by_a_row(result.get_code())) {
+          probe_.reset();  // The user may lack the privilege to read.
+        }
       });
 }
 

@@ -77,7 +77,7 @@ class BulkLoader {
   struct Queue {
     std::deque<RowList> sealed_batches;
     RowList open_batch;
-    GroupId group;  // Of the last row. All queues of a table without a given key have the same one.
+    GroupId group;  // Selects the window. It is that of the last row, unless keys are generated.
     TimePoint first_refusal_time = kNever;
     // If it is an error, the first batch is one row that has violated a check in UTC.
     Status check_violation;
@@ -89,6 +89,8 @@ class BulkLoader {
   void send_ready_batches();
   // Halves the first batch until it fits. Returns false if it must wait.
   bool try_add_to_window(Queue& queue, LoadWindow& window);
+  // Measures the latency for a batch whose values are in `values_`.
+  void send_probe(LoadWindow& window, std::size_t batch_size);
   void send_first_batch(Queue& queue, LoadWindow& window);
   [[nodiscard]] bool is_retryable(ErrorCode code) const;
   void handle_result(Queue& queue, const TransactionResult& result);
@@ -120,6 +122,9 @@ class BulkLoader {
   std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
   std::optional<ZoneConditions> zone_conditions_;
   std::optional<PreparedTransaction> any_zone_transaction_;
+  // Reads one key. Without it, the latency of the batch itself is the sample.
+  std::optional<PreparedTransaction> probe_;
+  std::size_t sent_probe_count_ = 0;
   bool skips_time_zone_checks_ = false;
   std::size_t sealed_batch_count_ = 0;
   std::size_t sent_batch_count_ = 0;

@@ -5,8 +5,8 @@
 namespace tessdb::transfer {
 namespace {
 
-// Of all loaders of a table together. It takes 26 ms on a link of 10 MB/s.
-constexpr std::size_t kMinTotalSize = 256 * kKiB;
+// Of all loaders of a table together. It takes 52 ms on a link of 10 MB/s.
+constexpr std::size_t kMinTotalSize = 512 * kKiB;
 // A loader that starts late would otherwise take the queue of the others for distance.
 constexpr Duration kMaxBaseLatency = 150ms;
 // The largest relative change of the window in one round trip.
@@ -33,8 +33,7 @@ bool LoadWindow::try_add_batch(std::size_t batch_size) {
   return true;
 }
 
-void LoadWindow::record_answer(std::size_t batch_size, Duration latency) {
-  sent_size_ -= batch_size;
+void LoadWindow::record_latency(std::size_t batch_size, Duration latency) {
   base_latency_ = std::min(base_latency_, latency);
   std::shift_right(recent_latencies_.begin(), recent_latencies_.end(), 1);
   recent_latencies_.front() = latency;
@@ -49,7 +48,6 @@ void LoadWindow::record_answer(std::size_t batch_size, Duration latency) {
 }
 
 void LoadWindow::record_refusal(std::size_t batch_size) {
-  sent_size_ -= batch_size;
   size_ = std::max(size_ - kMaxChange * static_cast<double>(batch_size), min_size_);
 }
 

@@ -11,9 +11,9 @@ namespace tessdb::transfer {
 // Bounds the bytes that one BulkLoader has in flight to one group. Heartbeats wait behind those
 // bytes on a slow link, and the cluster suspends a node whose heartbeats are late.
 //
-// The window grows while batches take less than kTargetQueueDelay more than the fastest one did.
-// It shrinks if several in a row take longer, so a pause or one slow batch costs no throughput. See
-// journal/bulk_transfer.md. Not thread-safe.
+// Each batch yields one latency sample. The window grows while those exceed the lowest one by less
+// than kTargetQueueDelay. It shrinks if several in a row are higher, so a pause costs no
+// throughput. See journal/bulk_transfer.md. Not thread-safe.
 class LoadWindow {
  public:
   static constexpr Duration kTargetQueueDelay = 100ms;
@@ -26,8 +26,9 @@ class LoadWindow {
   [[nodiscard]] std::size_t get_max_batch_size() const;
   // Returns false, and adds nothing, if a batch of `batch_size` bytes must wait.
   [[nodiscard]] bool try_add_batch(std::size_t batch_size);
-  // Each added batch needs one of these calls.
-  void record_answer(std::size_t batch_size, Duration latency);
+  void remove_batch(std::size_t batch_size) { sent_size_ -= batch_size; }
+  // These change the window by at most half of `batch_size`.
+  void record_latency(std::size_t batch_size, Duration latency);
   void record_refusal(std::size_t batch_size);
 
  private:

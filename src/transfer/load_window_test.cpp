@@ -30,7 +30,8 @@ class LoadWindowTest : public testing::Test {
     for (const Duration end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (; !batches_.empty() && batches_.front().answer_time <= now_; batches_.pop_front()) {
         const Batch& batch = batches_.front();
-        batch.window->record_answer(batch.size, now_ - batch.send_time);
+        batch.window->remove_batch(batch.size);
+        batch.window->record_latency(batch.size, now_ - batch.send_time);
         byte_count += static_cast<double>(batch.size);
       }
       for (LoadWindow& window : windows_) {
@@ -101,7 +102,8 @@ TEST_F(LoadWindowTest, OnlyConsecutiveLateAnswersAndRefusalsShrinkTheWindow) {
   const auto answer_batches = [&](int count, Duration latency) {
     while (count-- > 0) {
       ASSERT_TRUE(window.try_add_batch(kMiB));
-      window.record_answer(kMiB, latency);
+      window.remove_batch(kMiB);
+      window.record_latency(kMiB, latency);
     }
   };
   answer_batches(20, 1ms);
@@ -110,7 +112,6 @@ TEST_F(LoadWindowTest, OnlyConsecutiveLateAnswersAndRefusalsShrinkTheWindow) {
   EXPECT_EQ(window.get_max_batch_size(), initial_size);
   answer_batches(1, 1s);
   EXPECT_EQ(window.get_max_batch_size(), initial_size - kMiB / 4);
-  ASSERT_TRUE(window.try_add_batch(kMiB));
   window.record_refusal(kMiB);
   EXPECT_EQ(window.get_max_batch_size(), initial_size - kMiB / 2);
 }
