@@ -86,6 +86,12 @@ void PartitionServer::handle_message(const Handoff& handoff) {
 
 // The initiator of a handoff must learn the decision: a retry could report a commit as a failure.
 void PartitionServer::handle_message(const Resolution& resolution) {
+  // A sealed log keeps its prepares through a cluster recovery, and the network may keep a decision
+  // that the recovery has discarded. The participant asks again.
+  if (resolution.decision && is_epoch_lost(primary_.environment.view.restart_epochs,
+                                           resolution.decision->commit_epoch)) [[unlikely]] {
+    return;
+  }
   if (primary_.environment.admit_message(resolution)) {
     participant_.handle_resolution(resolution);
     coordinator_.handle_resolution(resolution);

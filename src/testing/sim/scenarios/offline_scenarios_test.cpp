@@ -309,6 +309,63 @@ TEST_P(OfflineScenarioTest, EarlierReplicaReturnsAfterAPowerLoss) {
   expect_return(2);
 }
 
+// The prepare of a handoff survives in the seal, and the recovery discards its decision.
+TEST_P(OfflineScenarioTest, DelayedDecisionOfALostEpochCommitsNothing) {
+  start_cluster();
+  stop_peers(kA);
+  cluster_->set_load(0);
+  run_for(50ms);
+  std::string handoff;
+  std::string resolution;
+  intercept_frames<Handoff>(FrameAction::kBreak, [&](const FrameEvent& event, const auto&) {
+    handoff = event.frame.payload;
+    return true;
+  });
+  intercept_frames<Resolution>(FrameAction::kBreak, [&](const FrameEvent& event, const auto& sent) {
+    if (sent.decision) {
+      resolution = event.frame.payload;
+    }
+    return event.receiver.node == kA;
+  });
+  Call transfer = start_call({{history::StepKind::kDebit, key_, kAmount},
+                              {.kind = history::StepKind::kCredit,
+                               .key = remote_key_,
+                               .value = kAmount,
+                               .has_derived_key = true}});
+  wait_until("the handoff", [&] { return !handoff.empty(); });
+  isolate_nodes({kA});
+  get_simulation().pause_process(clients_.front(), kIndefinitely);  // It would resend the call.
+  wait_for_state(SealState::kSealed);
+  run_for(500ms);
+
+  stall_disks(list_other_processes(), 1s);
+  run_for(200ms);
+  const AttemptId attempt = decode<Handoff>(handoff).value().attempt;
+  const Endpoint initiator = get_worker_endpoint(kA, 0);
+  const Endpoint decider = get_worker_endpoint(witnesses_.front(), 0);
+  get_simulation().inject_message(initiator, decider, decode<Handoff>(handoff).value());
+  run_for(20ms);
+  get_simulation().inject_message(initiator, decider,
+                                  ResolutionRequest{attempt, attempt.initiator.value()});
+  wait_until("the decision", [&] { return !resolution.empty(); });
+  cut_power(list_other_processes());
+  start_nodes(list_other_processes());
+  wait_until("the recovery", [&] { return get_view().get_generation() == 2; });
+  ASSERT_TRUE(get_group().is_sealed());
+
+  get_network().heal_partitions();
+  wait_for_state(SealState::kResumed);
+  run_for(50ms);
+  get_simulation().inject_message(decider, initiator, decode<Resolution>(resolution).value());
+  run_for(10ms);
+  release_frames();
+  run_for(500ms);
+  get_simulation().pause_process(clients_.front(), {});
+  const bool has_committed = wait_for_completion(transfer) == Completion::kSucceeded;
+  run_for(1500ms);  // The client learns the view.
+  expect_transfer_count(has_committed ? 1 : 0);
+}
+
 TEST_P(OfflineScenarioTest, PowerFailsInEveryState) {
   start_cluster();
   for (const SealState state :
