@@ -77,7 +77,11 @@ TimePoint WitnessStore::poll(TimePoint now) {
   }
   const auto has_work = [&] { return !has_published_earlier_logs_ || !unused_names_.empty(); };
   if (has_work() && now >= retry_time_ && due_files_.empty()) {
-    const Status status = unused_names_.empty() ? read_next_earlier_file() : remove_unused_files();
+    // Under load, every round of syncs can leave a file to remove.
+    Status status = remove_unused_files();
+    if (status.is_ok() && !has_published_earlier_logs_) {
+      status = read_next_earlier_file();
+    }
     if (!status.is_ok()) {
       report_error(status);
       retry_time_ = now + context_.config.durability.disk_retry_interval;
