@@ -16,6 +16,7 @@
   The harness now also takes the refusal from the status that shows the failover.
 - **Still open:** with both changes that test passed 3 of 11 runs on 2 cores of a host with 4 to 6 runnable threads for each core. Five measured 3.2 to 4.4 s;
   in the two whose logs were read, the nodes had refused after about 1 s. In three, `cluster init` did not finish within 60 s, because handshakes timed out. It passed its one run on 2 cores without other work.
+  With release 0.5.0 it passed 7 of 7 runs on 2 cores of a host with 3 to 4.5 runnable threads for each core. No change was aimed at it, so it stays listed.
 - **Failed attempt:** fixed limits of 300 ms, and 2 s for an answered handshake. After 38 s and 6,500 connections, no node had returned.
 - **Cost:** a path that acknowledges data but drops it, as a faulty proxy can, is reset later while handshakes are slow.
   A handshake whose answer a partition has just cut off is repeated up to 1 s later.

@@ -8,5 +8,7 @@
 - **Fix:** the cluster keeps its two cores, and the clients use the other ones. The timeout, the clients and the duration are
   unchanged. The nodes now finish about twice as many transactions, and 4 of 4 runs passed with a timeout of 2 s.
   Release 0.3.0 still fails 3 of 3 runs.
-- **Still open:** on a machine with only two cores, the test is as before, and can fail.
+- **Still open:** on a machine with only two cores, the test is as before, and can fail. On two cores that other work shared, it passed 4 of 4 runs
+  at 3 runnable threads for each core of the host, and failed 5 of 5 at 4.5, after 2 to 6 attempts. The latency of its 128 closed-loop clients grows as the CPU share falls.
+- **Rejected:** a timeout that follows the measured CPU share, and a skip on a busy host. Both would pass runs that the test now fails.
 - **Failed attempt:** none in the product. The nodes' profile is flat: no function of tessdb takes more than 2.2%.

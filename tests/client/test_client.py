@@ -21,9 +21,11 @@ def run_cluster_tests(cluster, test_filter):
     pytest.param(4, 2, 1, marks=pytest.mark.sanitizer), (2, 2, 4), (6, 3, 1), (3, 3, 4)])
 def test_library(start_cluster, node_count, replica_count, worker_count):
     # A change of primary aborts a scan, and a sanitized worker executes the largest transactions
-    # for longer than the default timeouts.
+    # for longer than the default timeouts. Without load reports, a node that is short of CPU time
+    # keeps its primaries.
     cluster = start_cluster(node_count=node_count, replica_count=replica_count,
-                            worker_count=worker_count, settings=STABLE_VIEW_SETTINGS)
+                            worker_count=worker_count,
+                            settings=STABLE_VIEW_SETTINGS | {"placement.load_interval": "3600s"})
     run_cluster_tests(cluster, "-MemoryLimitTest.*:ServerLimitTest.*:*RequestTest.*")
 
 
