@@ -66,10 +66,13 @@ TEST_PACKAGES=(
   prometheus
   pgbouncer
   python3-asyncpg
+  python3-django
   python3-psycopg
+  python3-psycopg2
   python3-pytest
   python3-pytest-timeout
   python3-pytest-xdist
+  python3-sqlalchemy
   spin
   sysbench
   tzdata

@@ -140,7 +140,7 @@ def test_depth_of_calls_times_depth_of_body_is_limited(connection, expression, b
 @pytest.mark.parametrize("body, message", [
     ("BEGIN EXECUTE 'SELECT 1'; END", "EXECUTE in a function"),
     ("BEGIN COMMIT; END", "COMMIT in a function"),
-    ("DECLARE c CURSOR FOR SELECT 1; BEGIN END", "a cursor in a function"),
+    ("DECLARE c SCROLL CURSOR FOR SELECT 1; BEGIN END", "a cursor with SCROLL"),
     ("BEGIN LOCK TABLE account; END", "LOCK TABLE is not supported in a function"),
     ("BEGIN " * 5000 + "END; " * 5000, "nested more than 64 deep"),
     ("BEGIN " + "NULL; " * 30000 + "END", "expected at most 131072"),

@@ -63,8 +63,8 @@ CREATE FUNCTION add_device(p_id int, p_msisdn text) RETURNS int LANGUAGE sql AS
 def test_sequences(routines):
     routines.gateway.execute("DROP SEQUENCE IF EXISTS invoice_number")
     routines.define(SEQUENCES)
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="bigint"):
-        routines.gateway.execute("CREATE SEQUENCE small AS smallint")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="CYCLE"):
+        routines.gateway.execute("CREATE SEQUENCE small CYCLE")
     routines.compare_statements(
         "SELECT nextval('invoice_number')", "INSERT INTO invoice (amount) VALUES (5) RETURNING *",
         "INSERT INTO invoice VALUES (nextval('invoice_number'), 'x') RETURNING id",

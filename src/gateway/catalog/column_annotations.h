@@ -55,9 +55,13 @@ inline SqlType get_sql_type(const ColumnSchema& column) {
     return make_enum_type(types[0]);
   }
   for (const std::string& name : list_annotations(column, "type")) {
-    if (const std::optional<SqlType> type = find_type_by_name(name);
-        type && type->is_storable() && type->get_column_type() == column.get_type()) {
-      return *type;
+    const bool is_array = name.ends_with("[]");
+    SqlType type(
+        find_type_by_name(name.substr(0, name.size() - (is_array ? 2 : 0))).value_or(SqlType()).id,
+        is_array);
+    if (type.id != SqlTypeId::kUnknown && type.is_column_type() &&
+        type.get_column_type() == column.get_type()) {
+      return type;
     }
   }
   return SqlType(column.get_type());
@@ -77,11 +81,6 @@ inline SequenceOptions get_sequence_options(const TableSchema& table) {
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", table.name);
   }
   return options[0];
-}
-
-// Returns true for GENERATED ALWAYS AS IDENTITY.
-inline bool is_always_generated(const ColumnSchema& column) {
-  return !list_annotations(column, "identity").empty();
 }
 
 }  // namespace tessdb::gateway

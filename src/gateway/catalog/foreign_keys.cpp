@@ -9,10 +9,6 @@
 namespace tessdb::gateway {
 namespace {
 
-std::string quote_sql_name(const std::string& name) {
-  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
-}
-
 // Returns the FROM and WHERE clauses for the rows of `table` whose `columns` equal $1, $2 and so
 // on, or else an element of the array $1.
 std::string select_matching_rows(const std::string& table, const std::vector<std::string>& columns,
@@ -45,7 +41,8 @@ RowTrigger make_trigger(const SqlTable& table, const std::vector<std::string>& c
     return schema.get_internal_routine(
         fmt::format("CREATE FUNCTION foreign_key({}{}) RETURNS void STRICT LANGUAGE plpgsql AS {}",
                     fmt::join(types, ", "), is_array ? "[]" : "",
-                    quote_sql_string(fmt::format("BEGIN {} END", make_statement(is_array)))));
+                    quote_sql_string(fmt::format("#variable_conflict use_column\nBEGIN {} END",
+                                                 make_statement(is_array)))));
   };
   trigger.routine = make_routine(false);
   trigger.array_routine = columns.size() == 1 ? make_routine(true) : nullptr;
@@ -65,11 +62,16 @@ void visit_child_keys(const SqlTable& table, const SchemaCache& schema, Visit vi
 
 }  // namespace
 
+std::string quote_sql_name(const std::string& name) {
+  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
+
 ForeignKey translate_foreign_key(const ParseNode& constraint,
                                  const std::vector<std::string>& columns, const SqlTable& child,
                                  const SchemaCache& schema) {
   constraint.allow_fields({"contype", "conname", "pktable", "fk_attrs", "pk_attrs", "fk_matchtype",
-                           "fk_upd_action", "fk_del_action", "initially_valid"});
+                           "fk_upd_action", "fk_del_action", "initially_valid", "skip_validation",
+                           "deferrable"});
   const std::string_view action = constraint.get_text("fk_del_action");
   if (constraint.get_text("fk_matchtype") != "s" || action == "d") {
     throw_unsupported("a FOREIGN KEY with MATCH FULL or SET DEFAULT");
@@ -126,6 +128,23 @@ std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const Schema
                                     raise_violation(message));
     };
     triggers.push_back(make_trigger(table, key.columns, make_statement, schema));
+  }
+  for (const TableAddition& key : table.additions) {
+    if (key.kind != TableAddition::Kind::kPartialKey) {
+      continue;
+    }
+    const auto make_statement = [&](bool /*is_array*/) {
+      return fmt::format(
+          "IF (SELECT count(*) FROM {} AND ({})) > 1 THEN RAISE unique_violation USING MESSAGE = "
+          "{}; END IF;",
+          select_matching_rows(table.get_real_name(), key.columns, false), key.text,
+          quote_sql_string(
+              fmt::format("duplicate key value violates unique constraint \"{}\"", key.name)));
+    };
+    RowTrigger& trigger =
+        triggers.emplace_back(make_trigger(table, key.columns, make_statement, schema));
+    trigger.array_routine = nullptr;
+    trigger.is_partial_key = true;
   }
   return triggers;
 }

@@ -13,7 +13,10 @@ struct RowTrigger {
   std::vector<std::uint16_t> columns;
   // Null, or it does the same for an array of distinct values of the only column.
   RoutinePointer array_routine{};
+  bool is_partial_key = false;  // It enforces a unique index with WHERE instead of a foreign key.
 };
+
+std::string quote_sql_name(const std::string& name);
 
 // `constraint` belongs to `columns` of the new table `child`. The result has no name yet.
 ForeignKey translate_foreign_key(const ParseNode& constraint,

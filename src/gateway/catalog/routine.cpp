@@ -53,7 +53,7 @@ class TypeResolver {
       throw_unsupported("the type " + name);
     }
     if (type_name["arrayBounds"]) {
-      throw_unsupported("an array of a composite or enum type");
+      throw_unsupported("an array of a composite type, an enum or a domain");
     }
     if (object != schema_.get_objects().end()) {
       tables_.push_back(schema_.get_object_table());
@@ -67,6 +67,9 @@ class TypeResolver {
   SqlType resolve_fields(const ParseNode& statement, int depth) {
     if (statement.get_type() == "CreateEnumStmt") {
       return translate_enum_type(statement);
+    }
+    if (statement.get_type() == "CreateDomainStmt") {
+      return resolve_type(statement["typeName"]);
     }
     constexpr int kMaxCompositeTypeCount = 64;
     if (depth > kMaxCompositeTypeDepth || ++composite_type_count_ > kMaxCompositeTypeCount) {
@@ -125,7 +128,8 @@ void set_routine_options(const std::vector<ParseNode>& options, Routine& routine
       routine.is_strict = value.get_constant_text() == "true";
     } else if (name == "security") {
       routine.is_security_definer = value.get_constant_text() == "true";
-    } else if (name == "set" ? value.get_text("name") != "search_path"
+    } else if (name == "set" ? value.get_text("name") != "search_path" &&
+                                   value.get_text("name") != "lock_timeout"
                              : name != "cost" && name != "rows" && name != "parallel" &&
                                    name != "leakproof") {
       throw_unsupported(fmt::format("the function option {} {}",
@@ -155,7 +159,10 @@ void add_routine_parameter(const ParseNode& node, const SchemaCache& schema, Rou
   const RoutineParameter parameter{
       std::string(node.get_text("name")),
       resolve_declared_type(node["argType"], schema, routine.tables).strip_modifier(),
-      mode != "OUT" && mode != "TABLE", mode.ends_with("OUT") || mode == "TABLE", node["defexpr"]};
+      mode != "OUT" && mode != "TABLE",
+      mode.ends_with("OUT") || mode == "TABLE",
+      node["defexpr"],
+      find_domain(node["argType"], schema)};
   if (parameter.type.id > SqlTypeId::kInterval && !parameter.type.row_type) {
     throw_unsupported("a parameter of type " + to_string(parameter.type));
   }
@@ -304,6 +311,18 @@ SqlType translate_type_definition(const ParseNode& statement, const SchemaCache&
 SqlType resolve_declared_type(const ParseNode& type_name, const SchemaCache& schema,
                               std::vector<SqlTablePointer>& tables) {
   return TypeResolver(schema, tables).resolve_name(type_name);
+}
+
+std::shared_ptr<const ParseTree> find_domain(const ParseNode& type_name,
+                                             const SchemaCache& schema) {
+  const std::vector<std::string> names = type_name.get_names("names");
+  const auto object = schema.get_objects().find(get_type_object_name(names.back()));
+  if (object == schema.get_objects().end() || type_name["pct_type"] || names[0] == "pg_catalog" ||
+      find_type_by_name(names[0])) {
+    return nullptr;
+  }
+  auto tree = parse_stored_definition(object->second, "");
+  return tree->get_statements()[0].get_type() == "CreateDomainStmt" ? tree : nullptr;
 }
 
 SqlType resolve_column_type(std::vector<std::string> names, const SchemaCache& schema,

@@ -15,7 +15,8 @@ struct RoutineParameter {
   SqlType type;
   bool is_input = true;
   bool is_output = false;  // Also for a column of RETURNS TABLE.
-  ParseNode default_value;
+  ParseNode default_value{};
+  std::shared_ptr<const ParseTree> domain{};  // Null, or the CREATE DOMAIN of its type.
 };
 
 // A function, a procedure or a DO block, without its parsed body. Immutable.
@@ -57,7 +58,9 @@ SqlType make_row_type(const SqlTable& table);
 // Appends what the result depends on to `tables`.
 SqlType resolve_declared_type(const ParseNode& type_name, const SchemaCache& schema,
                               std::vector<SqlTablePointer>& tables);
-// Likewise for `names`%TYPE.
+// Returns the CREATE DOMAIN of `type_name`, or null. The function above returns its base type.
+std::shared_ptr<const ParseTree> find_domain(const ParseNode& type_name, const SchemaCache& schema);
+// Like resolve_declared_type, for `names`%TYPE.
 SqlType resolve_column_type(std::vector<std::string> names, const SchemaCache& schema,
                             std::vector<SqlTablePointer>& tables);
 

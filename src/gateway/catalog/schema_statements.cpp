@@ -5,6 +5,7 @@
 #include "gateway/catalog/column_annotations.h"
 #include "gateway/catalog/foreign_keys.h"
 #include "gateway/catalog/routine.h"
+#include "gateway/catalog/table_additions.h"
 #include "gateway/catalog/table_definition.h"
 #include "gateway/sql_error.h"
 
@@ -81,8 +82,15 @@ Definition translate_creation(const ParseNode& statement, const SchemaCache& sch
                               const FormatContext& time, std::string_view sql) {
   const bool is_sequence = statement.get_type() == "CreateSeqStmt";
   const std::string command_tag = is_sequence ? "CREATE SEQUENCE" : "CREATE TABLE";
-  TableSchema table =
-      is_sequence ? translate_sequence(statement) : translate_table(statement, time, schema, sql);
+  TableSchema table = is_sequence ? translate_sequence(get_relation_name(statement["sequence"]),
+                                                       statement.get_list("options"))
+                                  : translate_table(statement, time, schema, sql);
+  if (schema.find_view(table.name) != nullptr) {
+    if (!statement["if_not_exists"]) {
+      throw_duplicate_relation(table.name);
+    }
+    return {command_tag, true};
+  }
   if (!schema.get_tables().contains(table.name)) {
     if (statement["if_not_exists"] && is_name_used_elsewhere(schema, table.name, table.name)) {
       return {command_tag, true};
@@ -109,7 +117,7 @@ AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& ta
                                  const SchemaCache& schema) {
   const std::string_view kind = constraint.get_text("contype");
   if (kind != "CONSTR_PRIMARY" && kind != "CONSTR_UNIQUE") {
-    throw_unsupported("ADD CONSTRAINT other than PRIMARY KEY and UNIQUE");
+    throw_unsupported("an exclusion constraint");
   }
   constraint.allow_fields({"contype", "conname", "keys"});
   UniqueKeySchema key{std::string(constraint.get_text("conname")), constraint.get_names("keys"),
@@ -134,13 +142,18 @@ AddUniqueKey translate_added_key(const ParseNode& constraint, const SqlTable& ta
 }
 
 Definition translate_alteration(const ParseNode& statement, const SchemaCache& schema,
-                                const FormatContext& time) {
+                                const FormatContext& time, std::string_view sql) {
   const std::vector<ParseNode> commands = statement.get_list("cmds");
   const std::string_view kind = commands.size() == 1 ? commands[0].get_text("subtype") : "";
+  if (kind == "AT_ChangeOwner") {
+    return {"ALTER TABLE"};  // Objects have no owner.
+  }
   if (statement.get_text("objtype") != "OBJECT_TABLE" ||
-      (kind != "AT_AddColumn" && kind != "AT_AddConstraint" && kind != "AT_DropConstraint")) {
+      (kind != "AT_AddColumn" && kind != "AT_AddConstraint" && kind != "AT_DropConstraint" &&
+       kind != "AT_ColumnDefault" && kind != "AT_AddIdentity")) {
     throw_unsupported(
-        "ALTER other than ALTER TABLE with one ADD COLUMN, ADD CONSTRAINT or DROP CONSTRAINT");
+        "ALTER other than ALTER TABLE with one ADD COLUMN, ADD CONSTRAINT, DROP CONSTRAINT, SET "
+        "DEFAULT, DROP DEFAULT or ADD GENERATED");
   }
   Definition definition{"ALTER TABLE", static_cast<bool>(commands[0]["missing_ok"])};
   if (statement["missing_ok"] &&
@@ -148,6 +161,10 @@ Definition translate_alteration(const ParseNode& statement, const SchemaCache& s
     return definition;
   }
   const SqlTablePointer table = schema.resolve_table(statement["relation"]);
+  if (std::optional<Definition> addition =
+          translate_addition(commands[0], *table, schema, time, sql)) {
+    return *std::move(addition);
+  }
   if (kind == "AT_AddColumn") {
     definition.change = translate_added_column(commands[0]["def"], table->get_name(), time);
   } else if (kind == "AT_AddConstraint") {
@@ -157,8 +174,10 @@ Definition translate_alteration(const ParseNode& statement, const SchemaCache& s
     name = table->find_index_name(name).value_or(name);
     if (std::ranges::count(table->get_schema().checks, name, &CheckSchema::name) > 0 ||
         std::ranges::count(table->stored_checks, name, &StoredCheck::name) > 0 ||
+        std::ranges::count(table->foreign_keys, name, &ForeignKey::name) > 0 ||
         (!table->has_hidden_key() && name == table->get_primary_key_name())) {
-      throw_unsupported("DROP CONSTRAINT of a CHECK, or of the primary key of CREATE TABLE");
+      throw_unsupported(
+          "DROP CONSTRAINT of a CHECK, a foreign key or the primary key of CREATE TABLE");
     }
     if (const UniqueKeySchema* key = find_key_schema(*table, name);
         key != nullptr && key->annotation != kIndexAnnotation) {
@@ -173,41 +192,56 @@ Definition translate_alteration(const ParseNode& statement, const SchemaCache& s
   return definition;
 }
 
-Definition translate_index(const ParseNode& statement, const SchemaCache& schema,
-                           const FormatContext& time) {
-  statement.allow_fields({"idxname", "relation", "accessMethod", "indexParams", "whereClause",
-                          "indexIncludingParams", "unique", "concurrent", "if_not_exists"});
-  if (const std::string_view method = statement.get_text("accessMethod");
-      method != "btree" && method != "hash") {
-    throw_unsupported(fmt::format("the index method {}", method));
-  }
-  if (statement["unique"] && statement["whereClause"]) {
-    throw_unsupported("a partial unique index");
-  }
-  const SqlTablePointer table = schema.resolve_table(statement["relation"]);
+// Returns true if the cluster has no such index, so that queries read the rows without it.
+bool needs_empty_index(const ParseNode& statement) {
+  const std::string_view method = statement.get_text("accessMethod");
+  return (method != "btree" && method != "hash" && method != "brin") ||
+         std::ranges::any_of(statement.get_list("indexParams"),
+                             [](const ParseNode& element) { return !element["name"]; });
+}
+
+IndexSchema translate_index_columns(const ParseNode& statement, const SqlTable& table,
+                                    const FormatContext& time) {
   IndexSchema index{std::string(statement.get_text("idxname"))};
-  for (const ParseNode& element : statement.get_list("indexParams")) {
-    // An index can be read in both directions, so its own order changes no result.
-    if (element["expr"]) {
-      throw_unsupported("an index with an expression");
+  if (needs_empty_index(statement)) {
+    if (statement["unique"]) {
+      throw_unsupported("a unique index with an expression");
     }
-    element.allow_fields({"name", "ordering", "nulls_ordering"});
+    const auto column = std::ranges::find_if(table.visible_columns, [&](std::uint16_t candidate) {
+      return table.columns[candidate].type.is_comparable();
+    });
+    index.columns = {table.columns[column == table.visible_columns.end() ? 0 : *column].name};
+    index.predicate = false;
+    return index;
+  }
+  for (const ParseNode& element : statement.get_list("indexParams")) {
+    // An index can be read in both directions, and the collation is C for every operator class.
+    element.allow_fields({"name", "ordering", "nulls_ordering", "opclass"});
     index.columns.emplace_back(element.get_text("name"));
   }
-  for (const std::uint16_t column_index : table->resolve_columns(index.columns)) {
-    if (const SqlType& type = table->columns[column_index].type; !type.is_comparable()) {
+  for (const std::uint16_t column_index : table.resolve_columns(index.columns)) {
+    if (const SqlType& type = table.columns[column_index].type; !type.is_comparable()) {
       throw_unsupported("an index of type " + to_string(type));
     }
   }
   if (statement["whereClause"]) {
-    index.predicate = translate_condition(statement["whereClause"], *table, time, "WHERE");
+    index.predicate = translate_condition(statement["whereClause"], table, time, "WHERE");
   }
+  return index;
+}
+
+Definition translate_index(const ParseNode& statement, const SchemaCache& schema,
+                           const FormatContext& time, std::string_view sql) {
+  statement.allow_fields({"idxname", "relation", "accessMethod", "indexParams", "whereClause",
+                          "indexIncludingParams", "unique", "concurrent", "if_not_exists"});
+  const SqlTablePointer table = schema.resolve_table(statement["relation"]);
+  IndexSchema index = translate_index_columns(statement, *table, time);
+  const bool is_key = statement["unique"] && !statement["whereClause"];
   UniqueKeySchema key{.name = index.name, .columns = index.columns, .annotation = kIndexAnnotation};
   if (index.name.empty()) {
     key.name = index.name =
-        statement["unique"]
-            ? choose_index_name(schema, *table, table->get_schema().unique_keys, key, "idx")
-            : choose_index_name(schema, *table, table->get_schema().indexes, index, "idx");
+        is_key ? choose_index_name(schema, *table, table->get_schema().unique_keys, key, "idx")
+               : choose_index_name(schema, *table, table->get_schema().indexes, index, "idx");
   }
   Definition definition{"CREATE INDEX", static_cast<bool>(statement["if_not_exists"])};
   if (const SqlTablePointer owner = schema.find_index_owner(index.name); owner && owner != table) {
@@ -219,9 +253,18 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
     if (!definition.is_optional) {
       throw_duplicate_relation(index.name);
     }
-  } else if (statement["unique"]) {
+  } else if (is_key) {
     definition.change = AddUniqueKey{table->get_name(), std::move(key)};
   } else {
+    if (statement["unique"]) {
+      definition.addition = translate_partial_key(*table, index, sql);
+      definition.validates_rows = true;
+    }
+    if (needs_empty_index(statement)) {
+      definition.warning = fmt::format(
+          "no query will use the index \"{}\", because it has an expression or is no B-tree",
+          index.name);
+    }
     definition.change = CreateIndex{table->get_name(), std::move(index)};
   }
   return definition;
@@ -331,14 +374,15 @@ bool is_change_redundant(const CatalogChange& change, const SqlError& error,
 }
 
 Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
-                                const FormatContext& time, std::string_view sql) {
+                                const FormatContext& time, std::string_view sql,
+                                std::string_view statement_sql) {
   const std::string_view type = statement.get_type();
   if (type == "CreateStmt" || type == "CreateSeqStmt") {
     return translate_creation(statement, schema, time, sql);
   }
   return type == "DropStmt"    ? translate_removal(statement, schema)
-         : type == "IndexStmt" ? translate_index(statement, schema, time)
-                               : translate_alteration(statement, schema, time);
+         : type == "IndexStmt" ? translate_index(statement, schema, time, statement_sql)
+                               : translate_alteration(statement, schema, time, statement_sql);
 }
 
 }  // namespace tessdb::gateway

@@ -9,8 +9,11 @@ namespace tessdb::gateway {
 
 struct Definition {
   std::string command_tag;
-  bool is_optional = false;               // IF EXISTS or IF NOT EXISTS.
-  std::optional<CatalogChange> change{};  // Absent if there is nothing to do.
+  bool is_optional = false;                 // IF EXISTS or IF NOT EXISTS.
+  std::optional<CatalogChange> change{};    // Absent if there is nothing to do.
+  std::optional<TableAddition> addition{};  // It follows `change`.
+  bool validates_rows = false;              // Against `addition`.
+  std::string warning{};
 };
 
 // Returns true for CREATE, ALTER and DROP of tables, indexes and sequences.
@@ -20,9 +23,11 @@ bool is_definition(const ParseNode& statement);
 bool is_change_redundant(const CatalogChange& change, const SqlError& error,
                          const SchemaCache& schema);
 
-// `sql` is as for translate_table. Errors throw SqlError.
+// `sql` is as for translate_table, and `statement_sql` the part of it for `statement`.
+// Errors throw SqlError.
 Definition translate_definition(const ParseNode& statement, const SchemaCache& schema,
-                                const FormatContext& time, std::string_view sql = {});
+                                const FormatContext& time, std::string_view sql = {},
+                                std::string_view statement_sql = {});
 
 // Returns the names of the unique keys of `table`, and that of its primary key if it is explicit.
 std::vector<std::string> list_key_names(const TableSchema& table);

@@ -3,6 +3,7 @@
 #include "engine/program/codecs.h"
 #include "engine/program/column_type.h"
 #include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/table_additions.h"
 #include "gateway/catalog/triggers.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
@@ -17,8 +18,11 @@ std::string_view truncate_identifier(std::string_view name, std::size_t max_size
   return name.substr(0, max_size);
 }
 
-SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id)
-    : definition(get_or_throw(build_table({}, schema))), sequence_id(sequence_id) {
+SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id,
+                   std::vector<TableAddition> additions)
+    : definition(get_or_throw(build_table({}, schema))),
+      sequence_id(sequence_id),
+      additions(std::move(additions)) {
   for (const ColumnSchema& column : get_schema().columns) {
     if (column.name != kRowIdColumn) {
       visible_columns.push_back(columns.size());
@@ -28,12 +32,48 @@ SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id)
         })) {
       unique_columns.push_back(columns.size());
     }
-    columns.push_back({column.name, get_sql_type(column)});
+    const auto get_text = [&](std::string_view name) {
+      const auto texts = list_encoded_annotations<std::string>(column, name);
+      return texts.empty() ? "" : texts[0];
+    };
+    columns.push_back(
+        {column.name, get_sql_type(column), get_text("default_text"), get_text("generated")});
     std::ranges::move(list_encoded_annotations<ForeignKey>(column, "foreign_key"),
                       std::back_inserter(foreign_keys));
     std::ranges::move(list_encoded_annotations<StoredCheck>(column, "check"),
                       std::back_inserter(stored_checks));
   }
+  for (const TableAddition& addition : this->additions) {
+    if (addition.kind == TableAddition::Kind::kCheck) {
+      stored_checks.push_back({addition.name, addition.text});
+    } else if (addition.kind == TableAddition::Kind::kForeignKey) {
+      foreign_keys.push_back(addition.foreign_key);
+    } else if (const auto index = definition->find_column(addition.name);
+               index && addition.is_default()) {
+      columns[*index].default_text = addition.text;
+    }
+  }
+}
+
+bool SqlTable::is_always_generated(std::uint16_t column_index) const {
+  const ColumnSchema& column = get_schema().columns[column_index];
+  return !columns[column_index].generation_text.empty() ||
+         (!column.annotation.empty() && !list_annotations(column, "identity").empty()) ||
+         std::ranges::any_of(additions, [&](const TableAddition& addition) {
+           return addition.kind == TableAddition::Kind::kIdentity && addition.name == column.name;
+         });
+}
+
+std::vector<std::uint16_t> SqlTable::resolve_copied_columns(
+    const std::vector<std::string>& names) const {
+  std::vector<std::uint16_t> indexes = resolve_columns(names);
+  const auto is_generated = [&](std::uint16_t index) {
+    return !columns[index].generation_text.empty();
+  };
+  if (std::erase_if(indexes, is_generated) > 0 && !names.empty()) {
+    throw SqlError(sqlstate::kInvalidColumnReference, "generated columns cannot be used in COPY");
+  }
+  return indexes;
 }
 
 const std::vector<std::uint16_t>& SqlTable::get_primary_key_columns() const {
@@ -87,21 +127,27 @@ std::vector<std::uint16_t> SqlTable::resolve_columns(const std::vector<std::stri
 }
 
 SchemaCache::SchemaCache()
-    : object_table_(std::make_shared<SqlTable>(TableSchema{"$functions", {{"name"}}, {"name"}})) {}
+    : object_table_(std::make_shared<SqlTable>(TableSchema{"$functions", {{"name"}}, {"name"}})),
+      catalog_table_(std::make_shared<SqlTable>(TableSchema{"$catalog", {{"name"}}, {"name"}})) {}
 
 void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
+  ObjectMap objects;
+  for (const auto& [name, definition] : snapshot.sql_objects) {
+    objects.emplace(name, definition);
+  }
   std::map<std::string, std::set<std::string>> children;
   for (const TableSchema& schema : snapshot.tables) {
+    for (const TableAddition& addition : list_additions(schema, objects)) {
+      if (addition.kind == TableAddition::Kind::kForeignKey && !is_staged_table_name(schema.name)) {
+        children[addition.foreign_key.parent].insert(schema.name);
+      }
+    }
     for (const ColumnSchema& column :
          is_staged_table_name(schema.name) ? std::span<const ColumnSchema>() : schema.columns) {
       for (const ForeignKey& key : list_encoded_annotations<ForeignKey>(column, "foreign_key")) {
         children[key.parent].insert(schema.name);
       }
     }
-  }
-  ObjectMap objects;
-  for (const auto& [name, definition] : snapshot.sql_objects) {
-    objects.emplace(name, definition);
   }
   TableMap tables;
   for (std::size_t index = 0; index < snapshot.tables.size(); ++index) {
@@ -112,17 +158,19 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
     for (const std::string& name : list_trigger_names(get_real_table_name(schema.name), objects)) {
       triggers.push_back(objects.at(name));
     }
+    std::vector<TableAddition> additions = list_additions(schema, objects);
     const auto known = tables_.find(schema.name);
     const bool is_unchanged =
         known != tables_.end() && known->second->sequence_id == sequence_id &&
         known->second->is_untrimmed == is_untrimmed && known->second->triggers == triggers &&
+        encode_to_string(known->second->additions) == encode_to_string(additions) &&
         known->second->child_tables == children[schema.name] &&
         encode_to_string(known->second->get_schema()) == encode_to_string(schema);
     if (is_unchanged) {
       tables[schema.name] = known->second;
       continue;
     }
-    auto table = std::make_shared<SqlTable>(schema, sequence_id);
+    auto table = std::make_shared<SqlTable>(schema, sequence_id, std::move(additions));
     table->is_untrimmed = is_untrimmed;
     table->triggers = std::move(triggers);
     table->child_tables = children[schema.name];
@@ -133,6 +181,9 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
     objects_ = std::move(objects);
     object_table_ = std::make_shared<SqlTable>(*object_table_);
     parsed_routines_.clear();
+  }
+  if (version_ != snapshot.version) {
+    catalog_table_ = std::make_shared<SqlTable>(*catalog_table_);
   }
   version_ = snapshot.version;
   is_outdated_ = false;
@@ -149,7 +200,8 @@ void SchemaCache::redirect_table(const std::string& name, const std::string& tar
 
 bool SchemaCache::is_current(const SqlTable& table) const {
   const auto entry = tables_.find(table.get_name());
-  return (entry != tables_.end() && entry->second.get() == &table) || &table == object_table_.get();
+  return (entry != tables_.end() && entry->second.get() == &table) ||
+         &table == object_table_.get() || &table == catalog_table_.get();
 }
 
 bool SchemaCache::are_current(std::span<const SqlTablePointer> tables) const {
@@ -182,10 +234,20 @@ bool SchemaCache::is_table_or_key_name(std::string_view name, std::string_view t
   });
 }
 
+const std::string* SchemaCache::find_view(std::string_view name) const {
+  const auto object = objects_.empty() || tables_.contains(name)
+                          ? objects_.end()
+                          : objects_.find(get_view_object_name(name));
+  return object == objects_.end() ? nullptr : &object->second;
+}
+
 SqlTablePointer SchemaCache::resolve_table(const ParseNode& relation) const {
   const std::string name = get_relation_name(relation);
   if (const auto entry = tables_.find(name); entry != tables_.end()) {
     return entry->second;
+  }
+  if (find_view(name) != nullptr) {
+    throw_unsupported(fmt::format("this statement on the view \"{}\"", name));
   }
   if (name.starts_with("pg_")) {
     throw_unsupported("the system catalog " + name);
@@ -196,11 +258,15 @@ SqlTablePointer SchemaCache::resolve_table(const ParseNode& relation) const {
 std::string get_relation_name(const ParseNode& relation) {
   relation.allow_fields({"schemaname", "relname", "inh", "relpersistence", "alias"});
   relation["alias"].allow_fields({"aliasname"});
+  if (relation.get_text("schemaname") == "pg_catalog") {
+    throw_unsupported(fmt::format("the system catalog {}", relation.get_text("relname")));
+  }
   if (relation["schemaname"] && relation.get_text("schemaname") != "public") {
     throw_unsupported(fmt::format("the schema \"{}\"", relation.get_text("schemaname")));
   }
-  if (relation.get_text("relpersistence") != "p") {
-    throw_unsupported("a TEMPORARY or UNLOGGED table");
+  // An UNLOGGED table is logged like any other.
+  if (relation.get_text("relpersistence") == "t") {
+    throw_unsupported("a TEMPORARY table");
   }
   if (is_staged_table_name(relation.get_text("relname"))) {
     throw_unsupported(
@@ -223,7 +289,8 @@ SqlType resolve_type(const ParseNode& type_name) {
         parse_text_value(SqlTypeId::kInt4, modifier.get_constant_text(), {}).get_int64());
   }
   if (!modifiers.empty()) {
-    if (!type.is_storable() || modifiers.size() > (type == SqlTypeId::kNumeric ? 2 : 1)) {
+    if (!type.is_storable() || type == SqlTypeId::kTimeOfDay ||
+        modifiers.size() > (type == SqlTypeId::kNumeric ? 2 : 1)) {
       throw_unsupported("this modifier of the type " + name);
     }
     type.precision = modifiers[0];

@@ -22,6 +22,9 @@ std::string_view truncate_identifier(std::string_view name,
 struct SqlColumn {
   std::string name;
   SqlType type;
+  // The expressions that only the gateway computes. They are empty if the column has none.
+  std::string default_text{};
+  std::string generation_text{};
 };
 
 // It is stored as an annotation of its first column.
@@ -39,11 +42,29 @@ struct StoredCheck {
   static constexpr bool kIsExtensible = true;
   std::string name;
   std::string text;
+  std::string value_column{};  // For the CHECK of a domain, the column that VALUE stands for.
+};
+
+// See table_additions.h.
+struct TableAddition {
+  static constexpr bool kIsExtensible = true;
+  // kIdentity is a default that INSERT cannot override, and kPartialKey a unique index with WHERE.
+  enum class Kind : std::uint8_t { kDefault, kIdentity, kCheck, kForeignKey, kPartialKey };
+
+  [[nodiscard]] bool is_default() const { return kind <= Kind::kIdentity; }
+
+  std::string table;
+  std::string name;  // Of the column of a default, or of the constraint.
+  Kind kind = Kind::kDefault;
+  std::vector<std::string> columns{};
+  std::string text{};  // The default or the condition.
+  ForeignKey foreign_key{};
 };
 
 // A table as SQL sees it. Immutable.
 struct SqlTable {
-  explicit SqlTable(const TableSchema& schema, std::uint64_t sequence_id = 0);
+  explicit SqlTable(const TableSchema& schema, std::uint64_t sequence_id = 0,
+                    std::vector<TableAddition> additions = {});
 
   [[nodiscard]] const TableSchema& get_schema() const { return definition->schema; }
   [[nodiscard]] const std::string& get_name() const { return definition->schema.name; }
@@ -62,6 +83,11 @@ struct SqlTable {
   }
   // Returns the columns that SQL knows as the primary key, or else the hidden key.
   [[nodiscard]] const std::vector<std::uint16_t>& get_primary_key_columns() const;
+  // Returns true for GENERATED ALWAYS.
+  [[nodiscard]] bool is_always_generated(std::uint16_t column_index) const;
+  // Returns the columns of COPY for its list of `names`, which by default omits generated ones.
+  [[nodiscard]] std::vector<std::uint16_t> resolve_copied_columns(
+      const std::vector<std::string>& names) const;
   // Both throw SqlError. The second rejects duplicates, and returns all columns for no names.
   [[nodiscard]] std::uint16_t resolve_column(std::string_view name) const;
   [[nodiscard]] std::vector<std::uint16_t> resolve_columns(
@@ -74,6 +100,7 @@ struct SqlTable {
   std::vector<std::uint16_t> visible_columns;
   std::vector<std::uint16_t> unique_columns;  // Those of all unique keys, in ascending order.
   bool is_untrimmed = false;                  // As in SchemaSnapshot::untrimmed_tables.
+  std::vector<TableAddition> additions;       // The other members include their effects.
   std::vector<ForeignKey> foreign_keys;
   std::vector<StoredCheck> stored_checks;
   std::vector<std::string> triggers;   // Their definitions, in the order of their names.
@@ -118,9 +145,13 @@ class SchemaCache {
 
   // Returns the definitions of the functions and types by their names in the catalog.
   [[nodiscard]] const ObjectMap& get_objects() const { return objects_; }
+  // Returns the CREATE VIEW statement, or null if there is no such view.
+  [[nodiscard]] const std::string* find_view(std::string_view name) const;
   // Returns a table that stands for all objects, and is current until one of them changes. Whatever
   // uses an object lists it among its tables.
   [[nodiscard]] const SqlTablePointer& get_object_table() const { return object_table_; }
+  // Likewise for the whole schema.
+  [[nodiscard]] const SqlTablePointer& get_catalog_table() const { return catalog_table_; }
   // Returns the functions and procedures with this name. It is defined in routine.cpp.
   [[nodiscard]] std::vector<RoutinePointer> find_routines(std::string_view name) const;
   // Returns the trigger function `name` with the row type of `table`. It is defined in
@@ -135,10 +166,14 @@ class SchemaCache {
   TableMap tables_;
   ObjectMap objects_;
   SqlTablePointer object_table_;
+  SqlTablePointer catalog_table_;
   mutable std::map<std::string, RoutinePointer> parsed_routines_;
   bool is_outdated_ = false;
 };
 
+inline std::string get_view_object_name(std::string_view name) {
+  return "view " + std::string(name);
+}
 // Returns the table name of a RangeVar. Throws SqlError for a schema other than public.
 std::string get_relation_name(const ParseNode& relation);
 // `type_name` is a TypeName node. Throws SqlError.

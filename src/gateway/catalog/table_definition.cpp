@@ -48,16 +48,26 @@ class DefinitionPlanner final : public SubqueryPlanner {
         throw;
       }
     }
-    TokenReader reader{std::string(sql_.substr(constraint.get_integer("location")))};
+    return read_expression_text(constraint, clause != "DEFAULT");
+  }
+
+  [[nodiscard]] std::string read_expression_text(const ParseNode& constraint,
+                                                 bool has_parentheses) const {
+    if (sql_.empty()) {
+      throw_unsupported("this expression in ADD COLUMN");
+    }
+    TokenReader reader{std::string(sql_.substr(constraint.get_integer("location"))) + "\n;"};
     if (reader.consume_token("constraint")) {
       reader.read_token();
     }
     reader.read_token();
-    if (clause == "CHECK") {
-      reader.expect_token("(");
+    if (has_parentheses) {
+      while (!reader.consume_token("(")) {
+        reader.read_token();
+      }
       return reader.read_text_until({")"});
     }
-    std::string text = reader.read_text_until({",", ")", "not", "null", "check", "constraint",
+    std::string text = reader.read_text_until({",", ")", ";", "not", "null", "check", "constraint",
                                                "unique", "primary", "references", "generated"});
     parse_embedded_sql(fmt::format("SELECT ({})", text));
     return text;
@@ -69,18 +79,44 @@ class DefinitionPlanner final : public SubqueryPlanner {
   std::vector<SqlTablePointer> dependencies_;
 };
 
-ExpressionPointer translate_row_predicate(const ParseNode& node, const SqlTable& table,
-                                          const FormatContext& time, std::string_view clause,
-                                          SubqueryPlanner* planner) {
+// With a `value_column`, only that one is visible, as VALUE.
+NameScope declare_columns(const SqlTable& table, std::string_view value_column = {}) {
   NamedValues columns;
   for (const std::uint16_t index : table.visible_columns) {
-    const auto& [name, type] = table.columns[index];
-    columns.push_back({name, make_column(1, index, type, name)});
+    const SqlColumn& column = table.columns[index];
+    if (value_column.empty() || column.name == value_column) {
+      columns.push_back({value_column.empty() ? column.name : "value",
+                         make_column(1, index, column.type, column.name)});
+    }
   }
-  // The rows of an index must be the same for all sessions.
-  TranslationContext context{time, clause != "CHECK"};
   NameScope scope;
   scope.add_relation(table.get_name(), std::move(columns));
+  return scope;
+}
+
+std::vector<std::string> list_column_names(const ExpressionPointer& value) {
+  ExpressionList references;
+  collect_columns(value, references);
+  std::set<std::string> names;
+  for (const ExpressionPointer& reference : references) {
+    names.emplace(reference->value.get_string());
+  }
+  return {names.begin(), names.end()};
+}
+
+bool depends_on_session(const ExpressionPointer& value) {
+  return value->is_operator(Opcode::kCurrentTime) || value->has_volatile_root() ||
+         value->is_function(SqlFunction::kSessionCall) ||
+         std::ranges::any_of(value->operands, depends_on_session);
+}
+
+ExpressionPointer translate_row_predicate(const ParseNode& node, const SqlTable& table,
+                                          const FormatContext& time, std::string_view clause,
+                                          SubqueryPlanner* planner,
+                                          std::string_view value_column = {}) {
+  // The rows of an index must be the same for all sessions.
+  TranslationContext context{time, clause != "CHECK"};
+  NameScope scope = declare_columns(table, value_column);
   return ExpressionTranslator(context, scope, planner).translate_predicate(node, clause);
 }
 
@@ -94,6 +130,7 @@ void reject_current_time(const Expression& condition, std::string_view clause) {
 struct PendingConstraint {
   ParseNode node;
   std::vector<std::string> columns;
+  std::shared_ptr<const ParseTree> domain{};  // It owns `node`, if that is of the column's domain.
 };
 
 // Returns std::nullopt unless `type_name` is serial or one of its variants.
@@ -149,17 +186,48 @@ void set_identity(const ParseNode& constraint, SqlType type, ColumnSchema& colum
     throw SqlError(type.is_integer() ? sqlstate::kSyntaxError : sqlstate::kInvalidParameterValue,
                    "identity column \"{}\" must be an integer without a default", column.name);
   }
-  for (const ParseNode& option : constraint.get_list("options")) {
-    const std::string_view name = option.get_text("defname");
-    if (name != "cache" &&
-        ((name != "start" && name != "increment") || option["arg"].get_constant_text() != "1")) {
-      throw_unsupported("an identity column that does not count 1, 2, 3 and so on");
-    }
-  }
   column.is_nullable = false;
   column.computed_default = next_value();
+  for (const ParseNode& option : constraint.get_list("options")) {
+    const std::string_view name = option.get_text("defname");
+    if (name != "cache" && name != "start" &&
+        (name != "increment" || option["arg"].get_constant_text() != "1")) {
+      throw_unsupported("an identity column with an option other than START and CACHE");
+    }
+    const std::int64_t number =
+        parse_text_value(SqlTypeId::kInt8, option["arg"].get_constant_text(), {}).get_int64();
+    if (number < 1) {
+      throw SqlError(sqlstate::kInvalidParameterValue, "{} is {}; expected at least 1", name,
+                     number);
+    }
+    if (name == "start" && number > 1) {
+      column.computed_default = next_value() + (number - 1);
+    }
+  }
   if (constraint.get_text("generated_when") == "a") {
     add_annotation(column, "identity", "always");
+  }
+}
+
+// Without SET CONSTRAINTS, a DEFERRABLE constraint is checked at the end of each statement.
+bool is_default_attribute(std::string_view kind) {
+  return kind == "CONSTR_NULL" || kind == "CONSTR_ATTR_DEFERRABLE" ||
+         kind == "CONSTR_ATTR_NOT_DEFERRABLE" || kind == "CONSTR_ATTR_IMMEDIATE";
+}
+
+void add_domain_constraints(const std::shared_ptr<const ParseTree>& domain, bool has_default,
+                            const FormatContext& time, const SchemaCache& schema,
+                            ColumnSchema& column, std::vector<PendingConstraint>& pending) {
+  DefinitionPlanner planner(schema, domain->get_sql());
+  for (const ParseNode& constraint : domain->get_statements()[0].get_list("constraints")) {
+    const std::string_view kind = constraint.get_text("contype");
+    if (kind == "CONSTR_NOTNULL") {
+      column.is_nullable = false;
+    } else if (kind == "CONSTR_DEFAULT" && !has_default) {
+      set_default(constraint, time, planner, column);
+    } else if (kind == "CONSTR_CHECK") {
+      pending.push_back({constraint, {column.name}, domain});
+    }
   }
 }
 
@@ -174,11 +242,11 @@ ColumnSchema translate_column(const ParseNode& definition, const FormatContext& 
                            ? *serial_type
                            : resolve_declared_type(definition["typeName"], planner.get_schema(),
                                                    planner.get_dependencies());
-  if (!type.is_storable()) {
+  if (!type.is_column_type()) {
     throw_unsupported("a column of type " + to_string(type));
   }
   ColumnSchema column{.name = std::string(definition.get_text("colname")),
-                      .type = type.get_info().value_type,
+                      .type = type.get_column_type().type,
                       .is_nullable = !serial_type,
                       .modifier = type.get_column_type().modifier,
                       .computed_default = serial_type ? next_value() : Expression()};
@@ -188,19 +256,27 @@ ColumnSchema translate_column(const ParseNode& definition, const FormatContext& 
   if (type.enum_type) {
     add_encoded_annotation(column, "enum", *type.enum_type);
   } else if (SqlType(column.get_type()) != type) {
-    add_annotation(column, "type", type.get_info().internal_name);
+    add_annotation(column, "type",
+                   fmt::format("{}{}", type.get_info().internal_name, type.is_array ? "[]" : ""));
   }
+  bool has_default = false;
   for (const ParseNode& constraint : definition.get_list("constraints")) {
     const std::string_view kind = constraint.get_text("contype");
+    has_default |= kind == "CONSTR_DEFAULT" || kind == "CONSTR_GENERATED";
     if (kind == "CONSTR_NOTNULL") {
       column.is_nullable = false;
     } else if (kind == "CONSTR_DEFAULT") {
       set_default(constraint, time, planner, column);
     } else if (kind == "CONSTR_IDENTITY") {
       set_identity(constraint, type, column);
-    } else if (kind != "CONSTR_NULL") {
+    } else if (kind == "CONSTR_GENERATED") {
+      add_encoded_annotation(column, "generated", planner.read_expression_text(constraint, true));
+    } else if (!is_default_attribute(kind)) {
       pending.push_back({constraint, {column.name}});
     }
+  }
+  if (const auto domain = find_domain(definition["typeName"], planner.get_schema())) {
+    add_domain_constraints(domain, has_default, time, planner.get_schema(), column, pending);
   }
   return column;
 }
@@ -222,7 +298,7 @@ class TableBuilder {
     }
     add_elements();
     for (const PendingConstraint& constraint : constraints_) {
-      constraint_names_.emplace(constraint.node.get_text("conname"));
+      constraint_names_.emplace(constraint.domain ? "" : constraint.node.get_text("conname"));
     }
     for (const PendingConstraint& constraint : constraints_) {
       add_key(constraint);
@@ -234,10 +310,11 @@ class TableBuilder {
     choose_partition_key(table);
     for (const SqlColumn& column : table.columns) {
       add_type_check(column);
+      check_generation(column, table);
     }
     for (const PendingConstraint& constraint : constraints_) {
       if (constraint.node["raw_expr"]) {
-        add_check(constraint.node, table);
+        add_check(constraint, table);
       } else if (constraint.node["pktable"]) {
         ForeignKey key =
             translate_foreign_key(constraint.node, constraint.columns, table, other_tables_);
@@ -284,9 +361,12 @@ class TableBuilder {
                                      .columns = constraint.columns,
                                      .annotation = kConstraintAnnotation});
     } else if (kind != "CHECK") {
-      throw_unsupported(kind.substr(kind.starts_with("ATTR_") ? std::strlen("ATTR_") : 0));
+      throw_unsupported(kind == "ATTR_DEFERRED"
+                            ? "INITIALLY DEFERRED"
+                            : kind.substr(kind.starts_with("ATTR_") ? std::strlen("ATTR_") : 0));
     }
-    constraint.node.allow_fields({"contype", "conname", "keys", "raw_expr", "initially_valid"});
+    constraint.node.allow_fields(
+        {"contype", "conname", "keys", "raw_expr", "initially_valid", "deferrable"});
   }
 
   // Applications select rows by the first column of a key, which is a scan unless it chooses the
@@ -325,20 +405,42 @@ class TableBuilder {
     }
   }
 
-  void add_check(const ParseNode& node, const SqlTable& table) {
-    const ExpressionPointer predicate =
-        translate_row_predicate(node["raw_expr"], table, time_, "CHECK", &planner_);
-    ExpressionList references;
-    collect_columns(predicate, references);
-    std::set<std::string> columns;
-    for (const ExpressionPointer& reference : references) {
-      columns.emplace(reference->value.get_string());
+  void check_generation(const SqlColumn& column, const SqlTable& table) {
+    if (column.generation_text.empty()) {
+      return;
     }
-    const auto named_end = columns.size() == 1 ? columns.end() : columns.begin();
-    const std::string name = choose_name({node, {columns.begin(), named_end}}, "check");
-    const auto exported = planner_.export_constraint(node, *predicate, "CHECK");
+    if (std::ranges::count(schema_.primary_key, column.name) > 0) {
+      throw_unsupported("a generated column in a primary key");
+    }
+    TranslationContext context{time_, false};
+    NameScope scope = declare_columns(table);
+    ExpressionTranslator translator(context, scope, &planner_);
+    const ExpressionPointer value = translator.convert_for_column(
+        translator.translate_stored_text(column.generation_text, scope), column);
+    if (depends_on_session(value) ||
+        std::ranges::any_of(list_column_names(value), [&](const std::string& name) {
+          return !table.columns[table.resolve_column(name)].generation_text.empty();
+        })) {
+      throw SqlError(sqlstate::kInvalidObjectDefinition,
+                     "the expression of \"{}\" is not immutable, or uses a generated column",
+                     column.name);
+    }
+  }
+
+  void add_check(const PendingConstraint& constraint, const SqlTable& table) {
+    const auto& [node, own_columns, domain] = constraint;
+    const std::string value_column = domain ? own_columns[0] : "";
+    const ExpressionPointer predicate =
+        translate_row_predicate(node["raw_expr"], table, time_, "CHECK", &planner_, value_column);
+    std::vector<std::string> columns = list_column_names(predicate);
+    columns.resize(columns.size() == 1 ? 1 : 0);
+    const std::string name = choose_name({domain ? ParseNode() : node, columns}, "check");
+    const auto exported = domain ? DefinitionPlanner(other_tables_, domain->get_sql())
+                                       .export_constraint(node, *predicate, "CHECK")
+                                 : planner_.export_constraint(node, *predicate, "CHECK");
     if (const auto* text = std::get_if<std::string>(&exported)) {
-      return add_encoded_annotation(schema_.columns[0], "check", StoredCheck{name, *text});
+      return add_encoded_annotation(schema_.columns[0], "check",
+                                    StoredCheck{name, *text, value_column});
     }
     reject_current_time(std::get<Expression>(exported), "CHECK");
     schema_.checks.push_back({name, std::get<Expression>(exported)});
@@ -366,7 +468,7 @@ class TableBuilder {
       schema_.expiry_column = value;
     } else if (name == "reference") {
       schema_.is_reference = parse_bool(value);
-    } else if (name != "fillfactor") {  // It concerns pages, which tables do not have.
+    } else if (name != "fillfactor" && !name.starts_with("autovacuum_")) {  // There are no pages.
       throw_unsupported(fmt::format("the table option {}", name),
                         "The options are partition_key, expiry_column and reference.");
     }
@@ -435,19 +537,57 @@ TableSchema translate_table(const ParseNode& statement, const FormatContext& tim
   return TableBuilder(statement, time, schema, sql).build_schema();
 }
 
-TableSchema translate_sequence(const ParseNode& statement) {
-  statement.allow_fields({"sequence", "options", "if_not_exists"});
+std::vector<std::string> list_checked_columns(const ParseNode& condition, const SqlTable& table,
+                                              const SchemaCache& schema,
+                                              const FormatContext& time) {
+  DefinitionPlanner planner(schema, "");
+  return list_column_names(translate_row_predicate(condition, table, time, "CHECK", &planner));
+}
+
+void check_default(const ParseNode& value, const SqlColumn& column, const SchemaCache& schema,
+                   const FormatContext& time) {
+  DefinitionPlanner planner(schema, "");
+  TranslationContext context{time, false};
+  NameScope scope;
+  ExpressionTranslator translator(context, scope, &planner);
+  translator.convert_for_column(translator.translate_stored_node(value, scope), column);
+}
+
+void check_domain(const std::shared_ptr<const ParseTree>& tree, const SchemaCache& schema,
+                  const FormatContext& time) {
+  const ParseNode statement = tree->get_statements()[0];
+  statement.allow_fields({"domainname", "typeName", "constraints"});
+  const SqlColumn column{"value", resolve_type(statement["typeName"])};
+  if (!column.type.is_column_type()) {
+    throw_unsupported("a domain of " + to_string(column.type));
+  }
+  for (const ParseNode& constraint : statement.get_list("constraints")) {
+    const std::string_view kind = constraint.get_text("contype");
+    if (kind == "CONSTR_DEFAULT") {
+      check_default(constraint["raw_expr"], column, schema, time);
+    } else if (kind != "CONSTR_CHECK" && kind != "CONSTR_NOTNULL" && kind != "CONSTR_NULL") {
+      throw SqlError(sqlstate::kSyntaxError, "a domain can have only DEFAULT, CHECK and NOT NULL");
+    }
+  }
+  DefinitionPlanner planner(schema, "");
+  TranslationContext context{time, false};
+  NameScope scope;
+  ExpressionTranslator(context, scope, &planner)
+      .apply_domain(make_column(1, 0, column.type), *tree);
+}
+
+TableSchema translate_sequence(const std::string& name, const std::vector<ParseNode>& options) {
   std::map<std::string_view, std::int64_t> numbers;
-  for (const ParseNode& option : statement.get_list("options")) {
-    const std::string_view name = option.get_text("defname");
-    if (name == "owned_by" || (name == "cycle" && option["arg"].get_constant_text() == "true")) {
-      throw_unsupported("a sequence with OWNED BY or CYCLE");
+  for (const ParseNode& option : options) {
+    const std::string_view kind = option.get_text("defname");
+    if (kind == "cycle" && option["arg"].get_constant_text() == "true") {
+      throw_unsupported("a sequence with CYCLE");
     }
-    if (name == "as" && resolve_type(option["arg"]) != SqlTypeId::kInt8) {
-      throw_unsupported("a sequence of another type than bigint");
+    if (kind == "as" && !resolve_type(option["arg"]).is_integer()) {
+      throw SqlError(sqlstate::kInvalidParameterValue, "the type of a sequence must be an integer");
     }
-    if (option["arg"] && name != "as" && name != "cycle") {
-      numbers[name] =
+    if (option["arg"] && kind != "as" && kind != "cycle" && kind != "owned_by") {
+      numbers[kind] =
           parse_text_value(SqlTypeId::kInt8, option["arg"].get_constant_text(), {}).get_int64();
     }
   }
@@ -460,7 +600,7 @@ TableSchema translate_sequence(const ParseNode& statement) {
       .name = "number", .type = ValueType::kInt64, .computed_default = next_value()};
   add_encoded_annotation(column, "sequence",
                          SequenceOptions{numbers["start"], numbers["increment"]});
-  return {get_relation_name(statement["sequence"]), {column}, {column.name}};
+  return {name, {column}, {column.name}};
 }
 
 }  // namespace tessdb::gateway

@@ -24,8 +24,15 @@ std::string generate_object_name(std::string_view table, const std::vector<std::
 // `sql` is the text of its ParseTree, for the defaults and checks that only the gateway computes.
 TableSchema translate_table(const ParseNode& statement, const FormatContext& time,
                             const SchemaCache& schema = {}, std::string_view sql = {});
-// `statement` is CREATE SEQUENCE.
-TableSchema translate_sequence(const ParseNode& statement);
+// `options` are those of CREATE SEQUENCE.
+TableSchema translate_sequence(const std::string& name, const std::vector<ParseNode>& options);
+// These three throw if the CHECK, the DEFAULT or the CREATE DOMAIN is invalid.
+std::vector<std::string> list_checked_columns(const ParseNode& condition, const SqlTable& table,
+                                              const SchemaCache& schema, const FormatContext& time);
+void check_default(const ParseNode& value, const SqlColumn& column, const SchemaCache& schema,
+                   const FormatContext& time);
+void check_domain(const std::shared_ptr<const ParseTree>& tree, const SchemaCache& schema,
+                  const FormatContext& time);
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time);
 // Translates a CHECK or the predicate of an index.

@@ -10,6 +10,15 @@ namespace tessdb::gateway {
 // The values are those of PostgreSQL's parser.
 enum class TriggerEvent : std::uint8_t { kInsert = 4, kDelete = 8, kUpdate = 16 };
 
+// A statement of a BEFORE trigger. Each kIf has a kEndIf, and at most one kElse before that.
+struct TriggerStep {
+  enum class Kind : std::uint8_t { kAssign, kIf, kElse, kEndIf };
+
+  Kind kind = Kind::kAssign;
+  std::string text{};  // The value or the condition.
+  std::uint16_t column_index = 0;
+};
+
 struct Trigger {
   [[nodiscard]] bool has_event(TriggerEvent event) const {
     return (statement.get_integer("events") & static_cast<int>(event)) != 0;
@@ -19,9 +28,9 @@ struct Trigger {
   std::shared_ptr<const ParseTree> tree;
   ParseNode statement;
   RoutinePointer routine;
-  // The columns and expressions of a BEFORE trigger that only assigns fields of NEW, and so becomes
-  // part of its statement. Any other trigger is called at the end of the statement.
-  std::optional<std::vector<std::pair<std::uint16_t, std::string>>> assignments{};
+  // The assignments of a BEFORE trigger to fields of NEW, which become part of its statement.
+  std::optional<std::vector<TriggerStep>> assignments{};
+  bool is_called = true;  // At the end of the statement, unless it has only `assignments`.
 };
 
 Trigger parse_trigger(const std::string& definition, const SqlTablePointer& table,

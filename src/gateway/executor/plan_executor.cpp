@@ -3,6 +3,7 @@
 #include <set>
 
 #include "gateway/executor/generated_rows.h"
+#include "gateway/executor/hash_join.h"
 #include "gateway/executor/locking_reads.h"
 #include "gateway/executor/row_pipeline.h"
 #include "gateway/executor/trigger_queue.h"
@@ -52,7 +53,7 @@ bool is_infallible_summary(const Query& query) {
             argument.kind == SqlExpression::Kind::kLiteral);
   };
   return !query.write && query.filter.empty() && query.sources.size() == 1 &&
-         !query.sources[0].read && query.sources[0].join_filter.empty() &&
+         !query.sources[0].read && query.sources[0].join_filter.empty() && output.windows.empty() &&
          output.group_keys.empty() && output.group_filter.empty() && !output.is_distinct &&
          output.distinct_keys.empty() && output.sort_keys.empty() && !output.limit &&
          !output.offset && has_infallible_values(output) &&
@@ -122,20 +123,53 @@ class PlanExecutor final : public RowFunctionRunner {
     // A subquery must not see the writes of its statement.
     const auto suspension = context_.transaction.suspend_statement();
     context_.transaction.finish_query();
+    if (function.set_operation != RowFunction::SetOperation::kUnion) {
+      return filter_first_branch(function, arguments, sink);
+    }
     for (const RowFunction::Branch& branch : function.branches) {
-      ExpressionEvaluator evaluator = context_.evaluator.make_nested(arguments);
-      std::vector<Value> values(branch.values.size());
-      PlanExecutor(*branch.plan, context_.replace_evaluator(evaluator), this)
-          .run_queries([&](RowView row) {
-            for (std::size_t index = 0; index < values.size(); ++index) {
-              values[index] = evaluator.evaluate_expression(*branch.values[index], row);
-            }
-            sink(std::vector<ValueView>(values.begin(), values.end()));
-          });
+      run_branch(branch, arguments, sink);
     }
   }
 
  private:
+  void run_branch(const RowFunction::Branch& branch, RowView arguments, RowSink sink) {
+    ExpressionEvaluator evaluator = context_.evaluator.make_nested(arguments);
+    std::vector<Value> values(branch.values.size());
+    PlanExecutor(*branch.plan, context_.replace_evaluator(evaluator), this)
+        .run_queries([&](RowView row) {
+          for (std::size_t index = 0; index < values.size(); ++index) {
+            values[index] = evaluator.evaluate_expression(*branch.values[index], row);
+          }
+          sink(std::vector<ValueView>(values.begin(), values.end()));
+        });
+  }
+
+  // For EXCEPT and INTERSECT.
+  void filter_first_branch(const RowFunction& function, RowView arguments, RowSink sink) {
+    const auto encode_row = [&](RowView row) {
+      Buffer key;
+      for (std::size_t index = 0; index < row.size(); ++index) {
+        const bool is_padded = function.columns[index].type.id == SqlTypeId::kChar;
+        append_grouping_key(key, is_padded ? compute_operator(Opcode::kTrimSpaces, row[index], {})
+                                           : Value(row[index]));
+      }
+      return std::string(key.get_view());
+    };
+    boost::unordered_flat_set<std::string> keys;
+    std::size_t byte_count = 0;
+    run_branch(function.branches[1], arguments, [&](RowView row) {
+      const auto [key, is_new] = keys.insert(encode_row(row));
+      check_buffer_size(byte_count += is_new ? sizeof(std::string) + key->size() : 0,
+                        function.name);
+    });
+    run_branch(function.branches[0], arguments, [&](RowView row) {
+      if (keys.contains(encode_row(row)) ==
+          (function.set_operation == RowFunction::SetOperation::kIntersect)) {
+        sink(row);
+      }
+    });
+  }
+
   void check_rows(const RowBuffer& rows, std::string_view subject) const {
     check_buffer_size(rows.get_byte_count(), subject, context_.transaction.get_buffer_limit());
   }
@@ -194,7 +228,19 @@ class PlanExecutor final : public RowFunctionRunner {
       }
       return consume_joined(row);
     };
-    if (source.read) {
+    if (source.is_hashed) {
+      RowBuffer null_row(query.row_width);
+      RowBuffer table_rows(query.row_width);
+      null_row.add_null_row();
+      if (inputs.size() > 0) {
+        read_table(query, source, null_row, [&](std::size_t /*input_index*/, RowView row) {
+          table_rows.add_row(row);
+          check_rows(table_rows, "the join");
+          return true;
+        });
+      }
+      join_by_hash(source, inputs, table_rows, context_, consume_candidate);
+    } else if (source.read) {
       defer_rows(query, consume_candidate,
                  [&](RowConsumer consumer) { read_table(query, source, inputs, consumer); });
     } else {

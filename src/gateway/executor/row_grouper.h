@@ -10,13 +10,6 @@ namespace tessdb::gateway {
 // GROUP BY and aggregates. Errors throw SqlError.
 class RowGrouper {
  public:
-  RowGrouper(const Query& query, ExpressionEvaluator& evaluator);
-
-  void add_row(RowView row);
-  // Passes the first row of each group, with the results of the aggregates, to `sink`.
-  void finish_groups(RowSink sink);
-
- private:
   struct Accumulator {
     std::int64_t count = 0;
     __int128 integer_sum = 0;
@@ -24,10 +17,19 @@ class RowGrouper {
     std::vector<Value> elements;
   };
 
-  std::size_t find_group(RowView row);
+  RowGrouper(const Query& query, ExpressionEvaluator& evaluator);
+
+  void add_row(RowView row);
+  // Passes the first row of each group, with the results of the aggregates, to `sink`.
+  void finish_groups(RowSink sink);
+
+  // Precondition: `value` is not null.
   static void accumulate_value(const Aggregate& aggregate, ValueView value,
                                Accumulator& accumulator);
   static Value compute_result(const Aggregate& aggregate, const Accumulator& accumulator);
+
+ private:
+  std::size_t find_group(RowView row);
 
   const OutputPlan& plan_;
   ExpressionEvaluator& evaluator_;

@@ -1,6 +1,7 @@
 #include "gateway/executor/row_pipeline.h"
 
 #include "engine/program/conversion.h"
+#include "gateway/executor/window_evaluator.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -35,13 +36,25 @@ void RowPipeline::add_row(RowView row) {
   if (grouper_) {
     grouper_->add_row(row);
   } else {
-    project_row(row);
+    add_grouped_row(row);
   }
+}
+
+void RowPipeline::add_grouped_row(RowView row) {
+  if (plan_.windows.empty()) {
+    return project_row(row);
+  }
+  (window_rows_ ? *window_rows_ : window_rows_.emplace(query_.row_width)).add_row(row);
+  check_buffer_size(window_rows_->get_byte_count(), "a window function");
 }
 
 std::uint64_t RowPipeline::finish_rows() {
   if (grouper_) {
-    grouper_->finish_groups([this](RowView row) { project_row(row); });
+    grouper_->finish_groups([this](RowView row) { add_grouped_row(row); });
+  }
+  if (window_rows_) {
+    evaluate_windows(plan_.windows, *window_rows_, evaluator_,
+                     [this](RowView row) { project_row(row); });
   }
   sort_rows();
   for (const std::vector<Value>& row : sorted_rows_) {

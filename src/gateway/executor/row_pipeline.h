@@ -21,6 +21,7 @@ class RowPipeline {
  private:
   std::optional<std::uint64_t> compute_count(const ExpressionPointer& count,
                                              std::string_view error_code);
+  void add_grouped_row(RowView row);
   void project_row(RowView row);
   bool is_duplicate(const std::vector<std::size_t>& value_indexes);
   void sort_rows();
@@ -34,6 +35,7 @@ class RowPipeline {
   std::uint64_t limit_;
   std::uint64_t row_count_ = 0;
   std::optional<RowGrouper> grouper_;
+  std::optional<RowBuffer> window_rows_;
   std::vector<std::size_t> distinct_columns_;
   boost::unordered_flat_set<std::string> distinct_rows_;
   std::vector<std::vector<Value>> sorted_rows_;

@@ -84,6 +84,8 @@ class SqlTransaction {
   // application avoids deadlocks.
   bool lock_written_rows(std::span<const Step> pending_steps);
   bool lock_selected_rows(const Step& step);
+  // Takes a lock of the gateway that stands for no row, until the transaction ends.
+  void take_advisory_lock(std::uint64_t key);
 
   // Precedes a statement of the client, unlike begin_statement, which also precedes nested ones.
   // Without `locks_writes`, only FOR UPDATE locks rows.

@@ -85,6 +85,14 @@ bool SqlTransaction::lock_selected_rows(const Step& step) {
   return true;
 }
 
+void SqlTransaction::take_advisory_lock(std::uint64_t key) {
+  constexpr std::uint64_t kKeyMask = 0x9E37'79B9'7F4A'7C15;  // The lowest keys are in use.
+  if (write_lock_keys_.size() < kMaxLockingStepCount &&
+      write_lock_keys_.insert(key ^ kKeyMask).second) {
+    row_locks_.acquire_locks({key ^ kKeyMask});
+  }
+}
+
 bool SqlTransaction::take_write_locks(std::span<Step> steps) {
   bool has_new_lock = false;
   for (std::size_t index = 0; index < steps.size() && steps.size() <= kMaxLockingBatchSize;

@@ -1,6 +1,7 @@
 // The members of ExpressionTranslator that translate the functions of text, numbers, times and
 // arrays. Where they can, they use operators, which the cluster evaluates too.
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include "gateway/expression/expression_translator.h"
@@ -99,9 +100,42 @@ ExpressionPointer ExpressionTranslator::apply_builtin(const std::string& name,
   if (name == "mod" && arguments.size() == 2) {
     return apply_binary_operator("%", arguments[0], arguments[1]);
   }
-  if (name == "power" && std::ranges::count(arguments, kNumeric,
-                                            [](const auto& value) { return value->type.id; }) > 0) {
-    throw_unsupported("power of numeric");
+  if (name == "sqrt" && arguments.size() == 1 && arguments[0]->type.id == kNumeric) {
+    throw_unsupported("sqrt of numeric");
+  }
+  if (name == "div" && arguments.size() == 2) {
+    const ExpressionPointer dividend =
+        convert_type(arguments[0], kNumeric, CastContext::kImplicit, name);
+    const ExpressionPointer multiple =
+        apply_binary_operator("-", dividend, apply_binary_operator("%", dividend, arguments[1]));
+    return round_to_scale(apply_binary_operator("/", multiple, arguments[1]), 0);
+  }
+  if (name == "sign" && arguments.size() == 1 &&
+      arguments[0]->type.get_category() == TypeCategory::kNumber) {
+    const auto test_sign = [&](std::string_view comparison) {
+      return make_operator(
+          Opcode::kToInt64, kInt4,
+          {apply_binary_operator(comparison, arguments[0], make_literal(0, kInt4))});
+    };
+    return make_cast(make_operator(Opcode::kSubtract, kInt4, {test_sign(">"), test_sign("<")}),
+                     arguments[0]->type.id == kNumeric ? kNumeric : kFloat8);
+  }
+  if (name == "date_trunc" && arguments.size() == 3) {
+    const ExpressionPointer time =
+        convert_type(arguments[1], kTimestampTz, CastContext::kImplicit, name);
+    const ExpressionPointer local_time = apply_scalar_function(
+        name, {arguments[0], apply_time_function("timezone", {arguments[2], time})});
+    const SqlExpression& unit = *arguments[0];
+    // Within a day, the offset of the zone would have to stay.
+    if (unit.kind != SqlExpression::Kind::kLiteral || unit.value.is_null() || !local_time ||
+        !absl::StrContains(" day week month quarter year ",
+                           fmt::format(" {} ", unit.value.get_string()))) {
+      throw_unsupported("date_trunc with a time zone and a unit other than a day or longer");
+    }
+    return apply_time_function("timezone", {arguments[2], local_time});
+  }
+  if (name == "to_char" && arguments.size() == 2 && arguments[0]->type.is_integer()) {
+    return apply_scalar_function(name, {make_cast(arguments[0], kNumeric), arguments[1]});
   }
   ExpressionPointer result;
   if ((name == "round" || name == "trunc" || name == "ceil" || name == "floor") &&
@@ -221,6 +255,12 @@ ExpressionPointer ExpressionTranslator::apply_array_function(const std::string& 
         arguments[1]->type == kUnknown
             ? convert_type(arguments[1], array->type.id, CastContext::kImplicit, name)
             : arguments[1]);
+  }
+  if (name == "array_remove" || name == "array_position") {
+    const ExpressionPointer result = make_scalar_call(
+        "$" + name,
+        {array, convert_type(arguments[1], array->type.id, CastContext::kImplicit, name)});
+    return name == "array_remove" ? relabel_type(result, array->type) : result;
   }
   if (name == "array_to_string") {
     return make_scalar_call(

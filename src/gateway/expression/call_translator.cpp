@@ -3,6 +3,7 @@
 #include "gateway/catalog/routine.h"
 #include "gateway/expression/expression_translator.h"
 #include "gateway/expression/row_function.h"
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -44,8 +45,22 @@ ExpressionList list_argument_values(const NamedValues& arguments) {
   return values;
 }
 
+// A function that returns the parts of a JSON value is `unnest` of these scalar functions.
+struct JsonSetFunction {
+  std::string_view name;
+  std::string_view key_function;  // Empty if it has one column.
+  std::string_view value_function;
+};
+
+constexpr JsonSetFunction kJsonSetFunctions[] = {
+    {"jsonb_array_elements", "", "$json_elements"},
+    {"jsonb_array_elements_text", "", "$json_element_texts"},
+    {"jsonb_each", "$json_keys", "$json_members"},
+    {"jsonb_each_text", "$json_keys", "$json_member_texts"}};
+
 bool is_builtin_set_function(std::string_view name) {
-  return name == "unnest" || name == "generate_series";
+  return name == "unnest" || name == "generate_series" ||
+         std::ranges::count(kJsonSetFunctions, name, &JsonSetFunction::name) > 0;
 }
 
 }  // namespace
@@ -164,6 +179,9 @@ ExpressionPointer ExpressionTranslator::call_routine(const std::vector<RoutinePo
     } else {
       continue;
     }
+    if (parameter.domain && parameter.is_input) {
+      values.back() = apply_domain(values.back(), *parameter.domain);
+    }
     parameter.is_input ? void(values.back() = restore_padding(values.back())) : values.pop_back();
   }
   std::ranges::copy(routine->tables, std::back_inserter(planner_->get_dependencies()));
@@ -196,9 +214,34 @@ ExpressionPointer ExpressionTranslator::translate_default_value(const RoutinePar
 
 ExpressionPointer ExpressionTranslator::call_set_function(const std::string& name,
                                                           ExpressionList arguments) {
-  RowFunction function{name == "unnest" ? RowFunction::Kind::kUnnest : RowFunction::Kind::kSeries,
-                       name};
-  if (name == "unnest") {
+  RowFunction function{RowFunction::Kind::kUnnest, name};
+  if (const auto* json = std::ranges::find(kJsonSetFunctions, name, &JsonSetFunction::name);
+      json != std::end(kJsonSetFunctions)) {
+    if (arguments.size() != 1) {
+      throw_undefined_function(name, arguments);
+    }
+    const ExpressionPointer source =
+        convert_type(std::exchange(arguments, {})[0], kJsonb, CastContext::kImplicit, name);
+    for (const auto& [column, scalar_name] :
+         {std::pair("key", json->key_function), std::pair("value", json->value_function)}) {
+      if (!scalar_name.empty()) {
+        arguments.push_back(make_scalar_call(scalar_name, {source}));
+        function.columns.push_back({column, arguments.back()->type.id});
+      }
+    }
+  } else if (name == "generate_series" && arguments.size() == 3 &&
+             (arguments[0]->type.get_category() == TypeCategory::kTime ||
+              arguments[1]->type.get_category() == TypeCategory::kTime)) {
+    const SqlType type = unify_types(std::span(arguments).first(2), name).id == kTimestamp
+                             ? kTimestamp
+                             : kTimestampTz;
+    for (ExpressionPointer& argument : arguments) {
+      argument = convert_type(argument, &argument == &arguments.back() ? kInterval : type,
+                              CastContext::kImplicit, name);
+    }
+    arguments = {relabel_type(make_scalar_call("$list_times", arguments), {type.id, true})};
+    function.columns.push_back({name, type});
+  } else if (name == "unnest") {
     for (const ExpressionPointer& array : arguments) {
       if (!array->type.is_array) {
         throw_undefined_function(name, arguments);
@@ -206,6 +249,7 @@ ExpressionPointer ExpressionTranslator::call_set_function(const std::string& nam
       function.columns.push_back({name, array->type.id});
     }
   } else if (arguments.size() == 2 || arguments.size() == 3) {
+    function.kind = RowFunction::Kind::kSeries;
     arguments.resize(3, make_literal(1, kInt4));
     const SqlType type = unify_types(arguments, name);
     if (!type.is_integer()) {

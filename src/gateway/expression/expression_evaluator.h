@@ -31,6 +31,9 @@ class SessionContext {
   virtual Timestamp read_cluster_clock() { return {}; }
   // `argument` is null only if the function has none.
   virtual Value call_session_function(SessionFunction function, ValueView argument);
+  // Lets other sessions run, and throws if the statement is cancelled.
+  virtual void yield_periodically() {}
+  virtual void take_advisory_lock(std::uint64_t /*key*/) {}
   // Returns the first of `count` consecutive values.
   virtual std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
                                                 std::size_t count);

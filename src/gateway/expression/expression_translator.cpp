@@ -71,10 +71,9 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
                                                      std::uint16_t column_index) {
   const ColumnSchema& column = table.get_schema().columns[column_index];
   const SqlType type = table.columns[column_index].type;
-  if (const auto texts = list_encoded_annotations<std::string>(column, "default_text");
-      !texts.empty()) {
+  if (const std::string& text = table.columns[column_index].default_text; !text.empty()) {
     NameScope scope;
-    return convert_for_column(translate_stored_text(texts[0], scope), table.columns[column_index]);
+    return convert_for_column(translate_stored_text(text, scope), table.columns[column_index]);
   }
   const Expression computed_default = get_computed_default(column);
   if (computed_default.is_empty()) {
@@ -155,10 +154,42 @@ ExpressionPointer ExpressionTranslator::translate_cast(const ParseNode& node) {
   if (type.precision && type.is_array) {
     throw_unsupported("a cast to an array of a type with a length or precision");
   }
+  if (const auto domain =
+          planner_ != nullptr ? find_domain(node["typeName"], planner_->get_schema()) : nullptr) {
+    return apply_domain(
+        convert_type(translate_node(node["arg"]), type, CastContext::kExplicit, "CAST"), *domain);
+  }
   if (type.is_array && node["arg"].get_type() == "A_ArrayExpr") {
     return make_array(translate_list(node["arg"].get_list("elements")), type.id);
   }
   return convert_type(translate_node(node["arg"]), type, CastContext::kExplicit, "CAST");
+}
+
+ExpressionPointer ExpressionTranslator::apply_domain(ExpressionPointer value,
+                                                     const ParseTree& domain) {
+  const ParseNode statement = domain.get_statements()[0];
+  const std::string name = statement.get_names("domainname").back();
+  const SqlType type = resolve_type(statement["typeName"]);
+  value = convert_type(std::move(value), type, CastContext::kAssignment, name);
+  NameScope scope;
+  scope.add_relation("", {{"value", value}});
+  ExpressionPointer result = value;
+  for (const ParseNode& constraint : statement.get_list("constraints")) {
+    const bool is_check = constraint.get_text("contype") == "CONSTR_CHECK";
+    if (!is_check && constraint.get_text("contype") != "CONSTR_NOTNULL") {
+      continue;
+    }
+    const ExpressionPointer is_valid =
+        is_check ? convert_type(translate_stored_node(constraint["raw_expr"], scope), kBool,
+                                CastContext::kImplicit, "argument of CHECK")
+                 : negate_if(true, make_operator(Opcode::kIsNull, kBool, {value}));
+    const std::string_view code =
+        is_check ? sqlstate::kCheckViolation : sqlstate::kNotNullViolation;
+    const std::string message = fmt::format("value violates a constraint of domain {}", name);
+    result = make_scalar_call("$check_domain", {result, is_valid, make_literal(code, kText),
+                                                make_literal(message, kText)});
+  }
+  return relabel_type(result, value->type);
 }
 
 ExpressionPointer ExpressionTranslator::translate_array(const ParseNode& node) {
@@ -197,8 +228,10 @@ ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node
   }
   if (kind != "OP" && !kind.ends_with("LIKE") && kind != "NULLIF" && !kind.ends_with("DISTINCT") &&
       !is_membership) {
-    throw_unsupported(kind.starts_with("OP_") ? fmt::format("{} {}", name, kind.substr(3))
-                                              : std::string(kind));
+    throw_unsupported(kind.starts_with("OP_")
+                          ? fmt::format("{} {}", name == "~~" ? "LIKE" : name, kind.substr(3))
+                      : kind == "SIMILAR" ? "SIMILAR TO"
+                                          : "BETWEEN SYMMETRIC");
   }
   if (!node["lexpr"]) {
     return apply_sign(name, translate_node(node["rexpr"]));
@@ -206,6 +239,9 @@ ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node
   const ExpressionList operands = translate_list({node["lexpr"], node["rexpr"]});
   if (is_membership) {
     return negate_if(name == "<>", test_membership(operands[0], operands[1]));
+  }
+  if (kind == "OP" && name == "^") {
+    return apply_function("power", operands);
   }
   const bool has_json_operand = operands[0]->type == kJsonb || operands[1]->type == kJsonb;
   if (ExpressionPointer result =
@@ -231,6 +267,17 @@ ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node
 ExpressionPointer ExpressionTranslator::translate_list_operator(const ParseNode& node,
                                                                 std::string_view kind) {
   const std::string name = node.get_builtin_name("name");
+  if (const std::vector<ParseNode> rows = node["rexpr"].get_list("items");
+      kind == "IN" && node["lexpr"].get_type() == "RowExpr" &&
+      std::ranges::count(rows, "RowExpr", &ParseNode::get_type) == std::ssize(rows)) {
+    ExpressionList matches;
+    for (const ParseNode& row : rows) {
+      if (matches.emplace_back(compare_rows("=", node["lexpr"], row))->is_volatile) {
+        throw_unsupported("a volatile value in a row of IN");
+      }
+    }
+    return negate_if(name != "=", reduce_operands(Opcode::kOr, kBool, matches));
+  }
   const ExpressionPointer left = translate_node(node["lexpr"]);
   ExpressionList items = translate_list(node["rexpr"].get_list("items"));
   // As in PostgreSQL, several constant items get a common type, and the others are compared singly.

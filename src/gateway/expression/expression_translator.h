@@ -3,17 +3,9 @@
 #include "gateway/catalog/routine.h"
 #include "gateway/expression/name_scope.h"
 #include "gateway/expression/type_rules.h"
+#include "gateway/expression/window_call.h"
 
 namespace tessdb::gateway {
-
-enum class AggregateKind : std::uint8_t { kCount, kSum, kMin, kMax, kArray };
-
-struct Aggregate {
-  AggregateKind kind = AggregateKind::kCount;
-  bool is_distinct = false;
-  ExpressionPointer argument;
-  ExpressionPointer result;  // A column of kAggregateSource.
-};
 
 // What subqueries and calls of routines need from the planner of their statement.
 class SubqueryPlanner {
@@ -39,12 +31,19 @@ class ExpressionTranslator : public TypeRules {
 
   // Aggregate calls are appended to `aggregates`, and are an error while it is null.
   void collect_aggregates(std::vector<Aggregate>* aggregates) { aggregates_ = aggregates; }
+  // Likewise for window functions. `definitions` are those of the WINDOW clause.
+  void collect_windows(std::vector<WindowCall>* windows, std::vector<ParseNode> definitions = {}) {
+    windows_ = windows;
+    named_windows_ = std::move(definitions);
+  }
 
   ExpressionPointer translate_node(const ParseNode& node);
   // `clause` names the construct that requires a boolean, such as "WHERE".
   ExpressionPointer translate_predicate(const ParseNode& node, std::string_view clause);
   ExpressionPointer convert_for_column(ExpressionPointer value, const SqlColumn& column);
   ExpressionPointer make_default(const SqlTable& table, std::uint16_t column_index);
+  // Converts `value` to the base type of a CREATE DOMAIN, and checks its constraints.
+  ExpressionPointer apply_domain(ExpressionPointer value, const ParseTree& domain);
   // Translates an expression of the catalog, which sees no name but those of `scope`.
   ExpressionPointer translate_stored_node(const ParseNode& node, NameScope& scope);
   ExpressionPointer translate_stored_text(const std::string& text, NameScope& scope);
@@ -106,20 +105,29 @@ class ExpressionTranslator : public TypeRules {
   ExpressionPointer apply_array_function(const std::string& name, const ExpressionList& arguments);
   ExpressionPointer make_interval(const NamedValues& arguments);
 
+  // window_translator.cpp
+  WindowCall translate_window(ParseNode window);
+  void translate_window_arguments(const ParseNode& node, WindowCall& call);
+  ExpressionPointer translate_window_call(const ParseNode& node, bool is_aggregate);
+
   // json_functions.cpp. Likewise.
   ExpressionPointer apply_json_function(const std::string& name, const ExpressionList& arguments);
 
   // function_translator.cpp
   ExpressionPointer translate_function(const ParseNode& node);
   ExpressionPointer translate_keyword_function(const ParseNode& node);
-  ExpressionPointer translate_aggregate(const ParseNode& node, const std::string& name);
+  // The arguments of a window's aggregate can have other ones, which go to `nested_aggregates`.
+  ExpressionPointer translate_aggregate(const ParseNode& node, const std::string& name,
+                                        std::vector<Aggregate>* nested_aggregates = nullptr);
   // For array_agg, string_agg, json_agg and jsonb_agg.
   ExpressionPointer translate_collection(const ParseNode& node, const std::string& name);
+  ExpressionPointer translate_percentile(const ParseNode& node);
   // Returns the array of `value` for the rows with `filter`, in the order that `node` requests.
   ExpressionPointer collect_values(const ParseNode& node, const ExpressionPointer& value,
                                    const ExpressionPointer& filter,
                                    std::vector<Aggregate>& aggregates);
   ExpressionPointer translate_next_value(const ParseNode& argument);
+  ExpressionPointer translate_set_value(const std::vector<ParseNode>& nodes);
   ExpressionPointer add_aggregate(AggregateKind kind, bool is_distinct,
                                   const ExpressionPointer& argument, const std::string& name);
   ExpressionPointer apply_function(const std::string& name, ExpressionList arguments);
@@ -130,6 +138,8 @@ class ExpressionTranslator : public TypeRules {
   NameScope& scope_;
   SubqueryPlanner* planner_;  // Null in a table definition.
   std::vector<Aggregate>* aggregates_ = nullptr;
+  std::vector<WindowCall>* windows_ = nullptr;
+  std::vector<ParseNode> named_windows_;
   int default_depth_ = 0;  // Of the default values of parameters, which may call routines.
 };
 

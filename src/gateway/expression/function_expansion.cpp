@@ -2,6 +2,7 @@
 
 #include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
+#include "gateway/types/datetime.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -80,6 +81,13 @@ ExpressionPointer expand_scalar_function(const SqlExpression& node) {
   const ExpressionList& operands = node.operands;
   if (name == "$interval_length") {
     return expand_interval(operands[0], true);
+  }
+  if (name == "$time_of_day") {
+    const ExpressionPointer start = make_literal(Timestamp(), kTimestamp);
+    const ExpressionPointer microseconds = require_range(
+        make_operator(Opcode::kSubtract, kInt8, {operands[0], start}), 0, INT64_MAX / 2);
+    return make_operator(Opcode::kModulo, kInt8,
+                         {microseconds, make_literal(kMicrosecondsPerDay, kInt8)});
   }
   if (name == "substr") {
     return expand_substring(operands);

@@ -1,5 +1,7 @@
 // The members of ExpressionTranslator that translate function calls.
 
+#include <absl/cleanup/cleanup.h>
+
 #include <variant>
 
 #include "gateway/catalog/column_annotations.h"
@@ -42,6 +44,7 @@ constexpr FunctionSignature kSignatures[] = {
     {"upper", SqlFunction::kToUpperCase, kText, kText},
     {"to_timestamp", SqlFunction::kFromEpochSeconds, kTimestampTz, kFloat8},
     {"pg_advisory_unlock_all", SessionFunction::kUnlockAll},
+    {"pg_is_in_recovery", SessionFunction::kIsInRecovery, kBool},
     {"pg_backend_pid", SessionFunction::kBackendPid, kInt4},
     {"pg_sleep", SessionFunction::kSleep, kText, kFloat8},
     {"tessdb_transaction_id", SessionFunction::kTransactionId},
@@ -58,6 +61,7 @@ constexpr std::pair<std::string_view, SqlTypeId> kCurrentTimeFunctions[] = {
     {"transaction_timestamp", kTimestampTz},
     {"CURRENT_TIMESTAMP", kTimestampTz},
     {"LOCALTIMESTAMP", kTimestamp},
+    {"LOCALTIME", kTimeOfDay},
     {"CURRENT_DATE", kDate}};
 
 constexpr std::pair<std::string_view, AggregateKind> kAggregates[] = {
@@ -78,10 +82,10 @@ bool is_postgres_function(std::string_view name) {
                                             "regexp_", "stddev", "string_",  "to_",   "txid_",
                                             "uuid_",   "var_",   "CURRENT_", "LOCAL"};
   constexpr std::string_view kNames =
-      " age ascii cbrt chr convert_from convert_to currval date_bin decode dense_rank div exp "
-      "hashtext initcap isfinite justify_interval lag lastval lead ln log "
-      "overlaps overlay percentile_cont pi quote_ident quote_literal rank row_number "
-      "set_config setval sha256 sign sqrt statement_timestamp timeofday width_bucket ";
+      " age ascii cbrt chr convert_from convert_to currval date_bin decode exp initcap isfinite "
+      "justify_interval lastval ln log overlaps overlay pi quote_ident quote_literal set_config "
+      "setval sha256 sqrt statement_timestamp timeofday width_bucket num_nonnulls num_nulls "
+      "daterange int4range int8range numrange tsrange tstzrange ";
   return std::ranges::any_of(kPrefixes,
                              [&](std::string_view prefix) { return name.starts_with(prefix); }) ||
          kNames.find(fmt::format(" {} ", name)) != std::string_view::npos;
@@ -112,6 +116,48 @@ SqlType get_aggregate_type(AggregateKind kind, SqlType argument) {
   return argument.get_category() == TypeCategory::kNumber ? argument.id : kUnknown;
 }
 
+struct SequenceReference {
+  std::string table;
+  std::string column;
+  SequenceOptions options;
+};
+
+std::string read_relation_literal(const ParseNode& node) {
+  if (node.get_type() != "A_Const" || !node["sval"]) {
+    throw_unsupported("the name of a sequence that is not a literal");
+  }
+  return get_unqualified_name(TokenReader(node.get_constant_text()).read_qualified_name());
+}
+
+// `node` names a sequence, or that of a serial column, as PostgreSQL would have named it.
+SequenceReference resolve_sequence(const ParseNode& node, SubqueryPlanner& planner) {
+  if (node.get_type() == "TypeCast") {
+    return resolve_sequence(node["arg"], planner);
+  }
+  const std::vector<ParseNode> arguments = node.get_list("args");
+  const std::string name = node.get_builtin_name("funcname") == "pg_get_serial_sequence" &&
+                                   arguments.size() == 2 && arguments[1].get_type() == "A_Const"
+                               ? fmt::format("{}_{}_seq", read_relation_literal(arguments[0]),
+                                             arguments[1].get_constant_text())
+                               : read_relation_literal(node);
+  const SchemaCache::TableMap& tables = planner.get_schema().get_tables();
+  if (const auto entry = tables.find(name); entry != tables.end()) {
+    const SequenceOptions options = get_sequence_options(entry->second->get_schema());
+    planner.record_sequence_use(entry->second);
+    return {name, entry->second->columns[0].name, options};
+  }
+  for (const auto& [table_name, table] : tables) {
+    for (const ColumnSchema& column : table->get_schema().columns) {
+      if (name.starts_with(table_name) && has_sequence(column) &&
+          name == fmt::format("{}_{}_seq", table_name, column.name)) {
+        planner.record_sequence_use(table);
+        return {table_name, column.name, {}};
+      }
+    }
+  }
+  throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
+}
+
 }  // namespace
 
 void throw_undefined_function(const std::string& name, const ExpressionList& arguments,
@@ -128,15 +174,31 @@ void throw_undefined_function(const std::string& name, const ExpressionList& arg
 
 ExpressionPointer ExpressionTranslator::translate_function(const ParseNode& node) {
   const std::string name = node.get_builtin_name("funcname");
+  if (node["over"]) {
+    return translate_window_call(node, find_aggregate(name) != nullptr);
+  }
+  // An aggregate's arguments have no window function.
+  const absl::Cleanup restore_windows = [this, windows = windows_] { windows_ = windows; };
+  if (find_aggregate(name) != nullptr || name.ends_with("_agg") || node["agg_within_group"]) {
+    windows_ = nullptr;
+  }
   if (find_aggregate(name) != nullptr) {
     return translate_aggregate(node, name);
   }
-  if (name == "array_agg" || name == "string_agg" || name == "json_agg" || name == "jsonb_agg") {
+  if (name == "percentile_cont" && node["agg_within_group"]) {
+    return translate_percentile(node);
+  }
+  if (name == "array_agg" || name == "string_agg" || name == "json_agg" || name == "jsonb_agg" ||
+      name == "json_object_agg" || name == "jsonb_object_agg") {
     return translate_collection(node, name);
   }
   node.allow_fields({"funcname", "args", "agg_star", "agg_distinct", "funcformat"});
   if (name == "nextval" && node.get_list("args").size() == 1) {
     return translate_next_value(node.get_list("args")[0]);
+  }
+  if (name == "setval" &&
+      (node.get_list("args").size() == 2 || node.get_list("args").size() == 3)) {
+    return translate_set_value(node.get_list("args"));
   }
   if (node["agg_star"]) {
     throw_undefined_function(name, {});
@@ -170,13 +232,14 @@ ExpressionPointer ExpressionTranslator::translate_keyword_function(const ParseNo
   return apply_function(std::string(node.get_text("op").substr(std::strlen("SVFOP_"))), {});
 }
 
-ExpressionPointer ExpressionTranslator::translate_aggregate(const ParseNode& node,
-                                                            const std::string& name) {
-  node.allow_fields({"funcname", "args", "agg_star", "agg_distinct", "agg_filter", "funcformat"});
+ExpressionPointer ExpressionTranslator::translate_aggregate(
+    const ParseNode& node, const std::string& name, std::vector<Aggregate>* nested_aggregates) {
+  node.allow_fields(
+      {"funcname", "args", "agg_star", "agg_distinct", "agg_filter", "over", "funcformat"});
   if (node["agg_star"] && name != "count") {
     throw_undefined_function(name, {});
   }
-  std::vector<Aggregate>* aggregates = std::exchange(aggregates_, nullptr);
+  std::vector<Aggregate>* aggregates = std::exchange(aggregates_, nested_aggregates);
   if (aggregates == nullptr) {
     throw SqlError(sqlstate::kGroupingError, "the aggregate function {} is not allowed here", name);
   }
@@ -193,7 +256,7 @@ ExpressionPointer ExpressionTranslator::translate_aggregate(const ParseNode& nod
     value =
         make_operator(Opcode::kIfElse, value->type, {filter, value, make_literal({}, value->type)});
   }
-  if (value->sources == 0 && has_outer_value(value)) {
+  if (value->sources == 0 && has_outer_value(value) && !node["over"]) {
     throw_unsupported("an aggregate of the columns of an outer query");
   }
   const AggregateKind kind = find_aggregate(name)->second;
@@ -201,6 +264,20 @@ ExpressionPointer ExpressionTranslator::translate_aggregate(const ParseNode& nod
     throw_unsupported(name + " of an enum");
   }
   const bool is_distinct = static_cast<bool>(node["agg_distinct"]);
+  if (value->type == kInterval && kind == AggregateKind::kSum && !is_distinct &&
+      !value->is_volatile) {
+    ExpressionList sums;
+    for (const int part_index : {0, 1, 2}) {
+      const ExpressionPointer part =
+          make_scalar_call("$interval_part", {value, make_literal(part_index, kInt4)});
+      sums.push_back(make_cast(add_aggregate(kind, false, part, name), kInt8));
+    }
+    const ExpressionPointer sum = make_scalar_call("$join_interval", std::move(sums));
+    const ExpressionPointer length = make_scalar_call("$interval_length", {value});
+    return name == "sum" ? sum
+                         : apply_binary_operator(
+                               "/", sum, add_aggregate(AggregateKind::kCount, false, length, name));
+  }
   if (name == "avg") {
     if (value->is_volatile) {
       throw_unsupported("avg of a volatile value");
@@ -225,9 +302,10 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
   const ExpressionPointer filter = node["agg_filter"]
                                        ? translate_predicate(node["agg_filter"], "FILTER")
                                        : make_literal(true, kBool);
+  const bool is_object = name.ends_with("_object_agg");
   const std::vector<SqlType> text_types = {kText, kText};
   if (name == "string_agg" ? !choose_overload(name, {&text_types, 1}, arguments)
-                           : arguments.size() != 1) {
+                           : arguments.size() != (is_object ? 2 : 1)) {
     throw_undefined_function(name, arguments);
   }
   if (name == "array_agg") {
@@ -249,18 +327,54 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
                         *aggregates),
          make_operator(Opcode::kCoalesce, kText, {separator, make_text("")})});
   }
-  const ExpressionPointer json =
-      apply_function(name == "json_agg" ? "to_json" : "to_jsonb", {resolve_unknown(arguments[0])});
-  const ExpressionPointer elements =
-      collect_values(node, make_operator(Opcode::kCoalesce, kText, {json, make_text("null")}),
-                     filter, *aggregates);
-  const ExpressionPointer text =
-      make_scalar_call("$join_texts", {make_text(""), make_text("["),
+  const ExpressionPointer json = apply_function(name.starts_with("jsonb") ? "to_jsonb" : "to_json",
+                                                {resolve_unknown(arguments.back())});
+  ExpressionPointer element = make_operator(Opcode::kCoalesce, kText, {json, make_text("null")});
+  if (is_object) {
+    const ExpressionPointer key = convert_type(arguments[0], kText, CastContext::kExplicit, name);
+    const ExpressionPointer has_key =
+        make_operator(Opcode::kNot, kBool, {make_operator(Opcode::kIsNull, kBool, {key})});
+    const ExpressionPointer checked_key =
+        relabel_type(make_scalar_call("$check_domain",
+                                      {key, has_key, make_text(sqlstate::kInvalidParameterValue),
+                                       make_text("field name must not be null")}),
+                     kText);
+    element = make_scalar_call(
+        "$join_texts", {make_text(" : "), apply_function("to_json", {checked_key}), element});
+  }
+  const ExpressionPointer elements = collect_values(node, element, filter, *aggregates);
+  ExpressionPointer text =
+      make_scalar_call("$join_texts", {make_text(""), make_text(is_object ? "{ " : "["),
                                        make_scalar_call("$join_array", {elements, make_text(", ")}),
-                                       make_text("]")});
+                                       make_text(is_object ? " }" : "]")});
+  if (name == "jsonb_object_agg") {
+    text = make_function(SqlFunction::kParseText, kJsonb, {text});
+  }
   return make_operator(
       Opcode::kIfElse, json->type,
       {make_operator(Opcode::kIsNull, kBool, {elements}), make_literal({}, json->type), text});
+}
+
+ExpressionPointer ExpressionTranslator::translate_percentile(const ParseNode& node) {
+  node.allow_fields({"funcname", "args", "agg_order", "agg_within_group", "funcformat"});
+  std::vector<Aggregate>* aggregates = std::exchange(aggregates_, nullptr);
+  if (aggregates == nullptr) {
+    throw SqlError(sqlstate::kGroupingError, "percentile_cont is not allowed here");
+  }
+  ExpressionList arguments = translate_list(node.get_list("args"));
+  for (const ParseNode& item : node.get_list("agg_order")) {
+    arguments.push_back(translate_node(item["node"]));
+  }
+  const std::vector<SqlType> types = {kFloat8, kFloat8};
+  if (!choose_overload("percentile_cont", {&types, 1}, arguments)) {
+    throw_unsupported("percentile_cont other than one fraction of numbers");
+  }
+  for (ExpressionPointer& argument : arguments) {
+    argument = convert_type(argument, kFloat8, CastContext::kImplicit, "percentile_cont");
+  }
+  return make_scalar_call(
+      "$percentile",
+      {collect_values(node, arguments[1], make_literal(true, kBool), *aggregates), arguments[0]});
 }
 
 ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
@@ -299,25 +413,29 @@ ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
       {value->type.id, true});
 }
 
+ExpressionPointer ExpressionTranslator::translate_set_value(const std::vector<ParseNode>& nodes) {
+  const auto [table, column, options] = resolve_sequence(nodes[0], get_planner("setval"));
+  if (options.increment != 1) {
+    throw_unsupported("setval of a sequence with an INCREMENT");
+  }
+  const ExpressionPointer value =
+      convert_type(translate_node(nodes[1]), kInt8, CastContext::kImplicit, "setval");
+  const ExpressionPointer is_used =
+      nodes.size() == 3 ? translate_predicate(nodes[2], "setval") : make_literal(true, kBool);
+  const ExpressionPointer number = make_operator(
+      Opcode::kAdd, kInt8,
+      {make_operator(Opcode::kSubtract, kInt8, {value, make_literal(options.start, kInt8)}),
+       make_operator(Opcode::kToInt64, kInt8, {is_used})});
+  return make_session_call(
+      SessionFunction::kAdvanceSequence, kInt8,
+      {make_function(SqlFunction::kMakeRecord, kRecord,
+                     {make_literal(table, kText), make_literal(column, kText), number, value})});
+}
+
 ExpressionPointer ExpressionTranslator::translate_next_value(const ParseNode& argument) {
-  if (argument.get_type() == "TypeCast") {
-    return translate_next_value(argument["arg"]);
-  }
-  if (argument.get_type() != "A_Const" || !argument["sval"]) {
-    throw_unsupported("nextval of a name that is not a literal");
-  }
-  const std::string name =
-      get_unqualified_name(TokenReader(argument.get_constant_text()).read_qualified_name());
-  const SchemaCache::TableMap& tables = get_planner("nextval").get_schema().get_tables();
-  const auto table = tables.find(name);
-  if (table == tables.end()) {
-    throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
-  }
-  const SequenceOptions options = get_sequence_options(table->second->get_schema());
-  planner_->record_sequence_use(table->second);
+  const auto [table, column, options] = resolve_sequence(argument, get_planner("nextval"));
   const ExpressionPointer number = make_function(
-      SqlFunction::kNextValue, kInt8,
-      {make_literal(name, kText), make_literal(table->second->columns[0].name, kText)});
+      SqlFunction::kNextValue, kInt8, {make_literal(table, kText), make_literal(column, kText)});
   const ExpressionPointer step_count =
       make_operator(Opcode::kSubtract, kInt8, {number, make_literal(1, kInt8)});
   return make_operator(Opcode::kAdd, kInt8,
@@ -368,9 +486,18 @@ ExpressionPointer ExpressionTranslator::apply_function(const std::string& name,
         arguments.size() == 1 ? apply_unary_function(name, resolve_unknown(arguments[0])) : nullptr;
   } else if (name == "extract" || name == "date_part" || name == "timezone") {
     result = arguments.size() == 2 ? apply_time_function(name, arguments) : nullptr;
+  } else if (name == "set_config" && arguments.size() == 3) {
+    for (ExpressionPointer& argument : arguments) {
+      argument = convert_type(argument, &argument == &arguments.back() ? kBool : kText,
+                              CastContext::kImplicit, name);
+    }
+    result = make_session_call(SessionFunction::kSetSetting, kText,
+                               {make_function(SqlFunction::kMakeRecord, kRecord, arguments)});
   } else if (clock != std::end(kCurrentTimeFunctions) && arguments.empty()) {
     result = convert_type(make_operator(Opcode::kCurrentTime, kTimestampTz, {}), clock->second,
                           CastContext::kExplicit, name);
+  } else if (name == "to_timestamp" && arguments.size() == 2) {
+    result = apply_scalar_function(name, arguments);
   } else if (signature == std::end(kSignatures) && (result = apply_builtin(name, arguments))) {
     return result;
   } else if (signature == std::end(kSignatures) && !is_postgres_function(name)) {
@@ -418,6 +545,10 @@ ExpressionPointer ExpressionTranslator::apply_time_function(const std::string& n
         arguments[0]->value.get_view() != ValueView("epoch")) {
       return apply_scalar_function(
           name, {arguments[0], time->type == kDate ? make_cast(time, kTimestamp) : time});
+    }
+    if (time->type == kTimeOfDay) {
+      return apply_time_function(
+          name, {arguments[0], convert_type(time, kInterval, CastContext::kImplicit, name)});
     }
     return time->type.get_category() == TypeCategory::kTime || time->type == kInterval
                ? make_function(SqlFunction::kToEpochSeconds, kNumeric, {time})

@@ -53,10 +53,7 @@ Interval multiply_interval(Interval interval, double factor) {
   if (factor == std::rint(factor)) {
     return interval.multiply_by(static_cast<std::int64_t>(factor));
   }
-  if (interval.days != 0 || interval.months != 0) {
-    throw_unsupported("a fraction of an interval with days or months");
-  }
-  return {static_cast<std::int64_t>(microseconds)};
+  return interval.scale_parts([&](double part) { return part * factor; });
 }
 
 Interval add_intervals(Interval left, Interval right) {

@@ -1,8 +1,13 @@
 // The scalar functions of json and jsonb, and the members of ExpressionTranslator that use them.
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include "engine/program/decimal.h"
 #include "gateway/expression/expression_translator.h"
 #include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
+#include "gateway/types/array_value.h"
 #include "gateway/types/json_value.h"
 
 namespace tessdb::gateway {
@@ -54,6 +59,154 @@ Value concatenate_json(const ScalarCall& call) {
   return result.format_text();
 }
 
+// Returns null if there is none. An element of an array is named by its index.
+JsonValue* find_json_child(JsonValue& parent, const Value& name) {
+  if (name.is_null() || parent.kind == JsonValue::Kind::kObject) {
+    const auto child = std::ranges::find(parent.children, name.is_null() ? "" : name.get_string(),
+                                         &JsonValue::key);
+    return name.is_null() || child == parent.children.end() ? nullptr : &*child;
+  }
+  const std::int64_t size = std::ssize(parent.children);
+  std::int64_t index = 0;
+  return absl::SimpleAtoi(std::string(name.get_string()), &index) && index >= -size && index < size
+             ? &parent.children[index < 0 ? size + index : index]
+             : nullptr;
+}
+
+JsonValue* find_json_path(JsonValue& root, std::span<const Value> path) {
+  JsonValue* value = &root;
+  for (const Value& name : path) {
+    value = value != nullptr ? find_json_child(*value, name) : nullptr;
+  }
+  return value;
+}
+
+Value format_json_scalar(const JsonValue& value) {
+  return value.kind == JsonValue::Kind::kString                            ? Value(value.text)
+         : value.kind == JsonValue::Kind::kLiteral && value.text == "null" ? Value()
+                                                                           : value.format_text();
+}
+
+template <bool kReturnsText>
+Value select_json_path(const ScalarCall& call) {
+  JsonValue root = JsonValue::parse_text(call.get_text(0));
+  const JsonValue* value = find_json_path(root, list_elements(call.arguments[1]));
+  return value == nullptr ? Value()
+         : kReturnsText   ? format_json_scalar(*value)
+                          : Value(value->format_text());
+}
+
+bool is_json_container(const JsonValue& value) { return value.kind >= JsonValue::Kind::kArray; }
+
+Value set_json_path(const ScalarCall& call) {
+  JsonValue root = JsonValue::parse_text(call.get_text(0));
+  const std::vector<Value> path = list_elements(call.arguments[1]);
+  if (!is_json_container(root)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "cannot set path in scalar");
+  }
+  if (std::ranges::any_of(path, &Value::is_null)) {
+    throw_unsupported("a path of jsonb_set with NULL");
+  }
+  JsonValue* parent = path.empty() ? nullptr : &root;
+  for (std::size_t index = 0; parent != nullptr && is_json_container(*parent); ++index) {
+    const std::string name(path[index].get_string());
+    std::int32_t position = 0;
+    if (parent->kind == JsonValue::Kind::kArray && !absl::SimpleAtoi(name, &position)) {
+      throw SqlError(sqlstate::kInvalidTextRepresentation,
+                     "path element at position {} is not an integer: \"{}\"", index + 1, name);
+    }
+    JsonValue* child = find_json_child(*parent, path[index]);
+    if (index + 1 < path.size()) {
+      parent = child;
+      continue;
+    }
+    JsonValue value = JsonValue::parse_text(call.get_text(2));
+    value.key = name;
+    if (child != nullptr) {
+      *child = std::move(value);
+    } else if (call.arguments.size() < 4 || call.arguments[3].get_bool()) {
+      parent->children.insert(position < 0 ? parent->children.begin() : parent->children.end(),
+                              std::move(value));
+    }
+    break;
+  }
+  return JsonValue::parse_text(root.format_text()).format_text();  // It checks the depth.
+}
+
+Value remove_json_key(const ScalarCall& call) {
+  JsonValue root = JsonValue::parse_text(call.get_text(0));
+  if (!is_json_container(root)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "cannot delete from scalar");
+  }
+  std::erase_if(root.children, [&](const JsonValue& child) {
+    return root.kind == JsonValue::Kind::kObject
+               ? child.key == call.get_text(1)
+               : child.kind == JsonValue::Kind::kString && child.text == call.get_text(1);
+  });
+  return root.format_text();
+}
+
+std::string_view get_json_type_name(const JsonValue& value) {
+  constexpr std::array kNames = {"number", "string", "array", "object"};
+  if (value.kind == JsonValue::Kind::kLiteral && absl::ascii_isalpha(value.text[0])) {
+    return value.text == "null" ? "null" : "boolean";
+  }
+  return kNames[static_cast<std::size_t>(value.kind)];
+}
+
+// `step_count` bounds the time, which can be the product of both sizes.
+bool contains_json_value(const JsonValue& whole, const JsonValue& part, std::size_t& step_count) {
+  if (constexpr std::size_t kMaxStepCount = 1 << 20;
+      (step_count += 1 + (whole.kind == JsonValue::Kind::kObject ? whole.children.size() : 0)) >
+      kMaxStepCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "the comparison of JSON values takes more than {} steps", kMaxStepCount);
+  }
+  if (get_json_type_name(whole) != get_json_type_name(part)) {
+    return false;
+  }
+  if (!is_json_container(whole)) {
+    return get_json_type_name(whole) == "number" ? compare_decimals(whole.text, part.text) == 0
+                                                 : whole.text == part.text;
+  }
+  return std::ranges::all_of(part.children, [&](const JsonValue& expected) {
+    return std::ranges::any_of(whole.children, [&](const JsonValue& child) {
+      return (++step_count, child.key == expected.key) &&
+             contains_json_value(child, expected, step_count);
+    });
+  });
+}
+
+template <std::size_t kWholeIndex>
+Value test_json_containment(const ScalarCall& call) {
+  const JsonValue whole = JsonValue::parse_text(call.get_text(kWholeIndex));
+  JsonValue part = JsonValue::parse_text(call.get_text(1 - kWholeIndex));
+  // Only at the top does an array contain a scalar.
+  if (whole.kind == JsonValue::Kind::kArray && !is_json_container(part)) {
+    part = {.kind = JsonValue::Kind::kArray, .children = {part}};
+  }
+  std::size_t step_count = 0;
+  return contains_json_value(whole, part, step_count);
+}
+
+// Returns an array of the elements, or with kColumn 1 of the keys, or with 2 of the values.
+template <int kColumn, bool kReturnsText>
+Value list_json_children(const ScalarCall& call) {
+  const JsonValue value = JsonValue::parse_text(call.get_text(0));
+  if (value.kind != (kColumn == 0 ? JsonValue::Kind::kArray : JsonValue::Kind::kObject)) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "the JSON value is of type {}; expected {}",
+                   get_json_type_name(value), kColumn == 0 ? "array" : "object");
+  }
+  std::vector<Value> elements;
+  elements.reserve(value.children.size());
+  for (const JsonValue& child : value.children) {
+    elements.push_back(kColumn == 1   ? Value(child.key)
+                       : kReturnsText ? format_json_scalar(child)
+                                      : Value(child.format_text()));
+  }
+  return make_array(elements);
+}
+
 bool contains_json(const SqlType& type) {
   return type.id == kJson ||
          (type.row_type &&
@@ -67,6 +220,7 @@ std::vector<ScalarFunction> list_json_functions() {
     return Value(convert_to_json(call.get_type(0), call.arguments[0], call.arguments[1].get_bool(),
                                  call.time));
   };
+  const SqlType texts(kText, true);
   return {
       {"->", kJsonb, {kJsonb, kText}, select_json_child<false>},
       {"->", kJsonb, {kJsonb, kInt4}, select_json_child<false>},
@@ -74,6 +228,24 @@ std::vector<ScalarFunction> list_json_functions() {
       {"->>", kText, {kJsonb, kInt4}, select_json_child<true>},
       {"?", kBool, {kJsonb, kText}, test_json_key},
       {"||", kJsonb, {kJsonb, kJsonb}, concatenate_json},
+      {"#>", kJsonb, {kJsonb, texts}, select_json_path<false>},
+      {"#>>", kText, {kJsonb, texts}, select_json_path<true>},
+      {"@>", kBool, {kJsonb, kJsonb}, test_json_containment<0>},
+      {"<@", kBool, {kJsonb, kJsonb}, test_json_containment<1>},
+      {"-", kJsonb, {kJsonb, kText}, remove_json_key},
+      {"jsonb_set", kJsonb, {kJsonb, texts, kJsonb}, set_json_path},
+      {"jsonb_set", kJsonb, {kJsonb, texts, kJsonb, kBool}, set_json_path},
+      {"jsonb_typeof",
+       kText,
+       {kJsonb},
+       [](const ScalarCall& call) {
+         return Value(get_json_type_name(JsonValue::parse_text(call.get_text(0))));
+       }},
+      {"$json_elements", {kJsonb, true}, {}, list_json_children<0, false>},
+      {"$json_element_texts", texts, {}, list_json_children<0, true>},
+      {"$json_keys", texts, {}, list_json_children<1, true>},
+      {"$json_members", {kJsonb, true}, {}, list_json_children<2, false>},
+      {"$json_member_texts", texts, {}, list_json_children<2, true>},
       {"$to_json", kText, {}, convert_value, false, true},
       {"$parse_to_jsonb", kText, {}, convert_value, true, true},
   };
@@ -93,6 +265,19 @@ ExpressionPointer ExpressionTranslator::apply_json_function(const std::string& n
     return make_operator(Opcode::kIfElse, type,
                          {make_operator(Opcode::kIsNull, kBool, {value}), make_literal({}, type),
                           convert_value(value)});
+  }
+  if (name == "jsonb_array_length" && arguments.size() == 1) {
+    const ExpressionPointer array = convert_type(arguments[0], type, CastContext::kImplicit, name);
+    return make_scalar_call("$count_elements", {make_scalar_call("$json_elements", {array})});
+  }
+  if (name == "json_build_array" || name == "jsonb_build_array") {
+    ExpressionList parts = {make_literal("", kText), make_literal("[", kText)};
+    for (const ExpressionPointer& argument : arguments) {
+      parts.push_back(make_literal(parts.size() > 2 ? ", " : "", kText));
+      parts.push_back(convert_value(argument));
+    }
+    parts.push_back(make_literal("]", kText));
+    return relabel_type(make_scalar_call("$join_texts", std::move(parts)), type);
   }
   if ((name != "json_build_object" && name != "jsonb_build_object") || arguments.size() % 2 != 0) {
     return nullptr;

@@ -23,9 +23,10 @@ const NamedValues* NameScope::find_own_relation(const std::string& alias) const 
 
 ExpressionPointer NameScope::find_column(const std::vector<std::string>& names) const {
   if (names.size() == 1) {
-    if (ExpressionPointer value =
-            is_hidden_ ? nullptr : find_named_value(unqualified_columns_, names[0])) {
-      return value;
+    for (const NamedValues* columns : {&unqualified_columns_, &scalar_aliases_}) {
+      if (ExpressionPointer value = is_hidden_ ? nullptr : find_named_value(*columns, names[0])) {
+        return value;
+      }
     }
   } else if (const NamedValues* columns = find_own_relation(names[0])) {
     return find_named_value(*columns, names[1]);

@@ -34,6 +34,17 @@ class NameScope {
   [[nodiscard]] std::size_t get_row_width() const { return row_width_; }
 
   void add_relation(std::string alias, NamedValues columns);
+  // The alias of a function with one column also stands for that column.
+  void add_scalar_alias(std::string alias, ExpressionPointer value) {
+    scalar_aliases_.push_back({std::move(alias), std::move(value)});
+  }
+  // Exchanges all names, but not the layout of the row, with those of `other`.
+  void swap_names(NameScope& other) {
+    std::swap(outer_, other.outer_);
+    std::swap(relations_, other.relations_);
+    std::swap(unqualified_columns_, other.unqualified_columns_);
+    std::swap(scalar_aliases_, other.scalar_aliases_);
+  }
   // `names` is [COLUMN] or [ALIAS, COLUMN]. Both also search the outer queries, and fail with null.
   [[nodiscard]] ExpressionPointer find_column(const std::vector<std::string>& names) const;
   [[nodiscard]] std::optional<NamedValues> find_relation(const std::string& alias) const;
@@ -56,6 +67,7 @@ class NameScope {
   bool has_outer_join_ = false;
   std::vector<std::pair<std::string, NamedValues>> relations_;
   NamedValues unqualified_columns_;
+  NamedValues scalar_aliases_;
   std::size_t row_width_ = 0;
 };
 

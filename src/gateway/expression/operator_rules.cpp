@@ -82,6 +82,10 @@ SqlType TypeRules::choose_operand_type(std::string_view name, SqlType left, SqlT
 
 ExpressionPointer TypeRules::apply_binary_operator(std::string_view name, ExpressionPointer left,
                                                    ExpressionPointer right) {
+  if ((left->type.is_array || right->type.is_array) &&
+      (name == "@>" || name == "<@" || name == "&&" || name == "=" || name == "<>")) {
+    return compare_arrays(name, std::move(left), std::move(right));
+  }
   if (const auto opcode = find_operator(kComparisonOperators, name)) {
     if (const SqlType type = left->type.enum_type ? left->type : right->type; type.enum_type) {
       const bool is_ordering = name != "<>" && (name.starts_with('<') || name.starts_with('>'));
@@ -124,6 +128,9 @@ ExpressionPointer TypeRules::apply_arithmetic(Opcode opcode, std::string_view na
   if (left->type == kUnknown && right->type == kUnknown) {
     throw SqlError(sqlstate::kAmbiguousFunction, "operator is not unique: unknown {} unknown",
                    name);
+  }
+  if (left->type == kTimeOfDay || right->type == kTimeOfDay) {
+    return apply_time_of_day_arithmetic(name, std::move(left), std::move(right));
   }
   for (const SqlType& type : {left->type, right->type}) {
     if (type.get_category() == TypeCategory::kTime || type == kInterval) {
@@ -184,6 +191,53 @@ ExpressionPointer TypeRules::apply_time_arithmetic(Opcode opcode, std::string_vi
                              convert_operand(std::move(right), type)};
   return type == kDate ? compute_number(opcode, kInt4, std::move(operands))
                        : make_function(SqlFunction::kSubtractTimes, kInterval, std::move(operands));
+}
+
+ExpressionPointer TypeRules::apply_time_of_day_arithmetic(std::string_view name,
+                                                          ExpressionPointer left,
+                                                          ExpressionPointer right) {
+  if (name == "+" && left->type != kTimeOfDay) {
+    std::swap(left, right);
+  }
+  const SqlType other = right->type;
+  if (left->type != kTimeOfDay || (name != "+" && name != "-")) {
+    throw_unsupported_operator(name, left->type, other);
+  }
+  if (name == "+" && other.get_category() == TypeCategory::kTime) {
+    return shift_time(Opcode::kAdd, std::move(right), convert_operand(std::move(left), kInterval));
+  }
+  if (name == "-" && (other == kTimeOfDay || other == kUnknown)) {
+    right = convert_operand(std::move(right), kTimeOfDay);
+    return convert_operand(make_operator(Opcode::kSubtract, kTimeOfDay, {left, right}), kInterval);
+  }
+  if (other != kInterval && other != kUnknown) {
+    throw_undefined_operator(name, left->type, other);
+  }
+  return make_scalar_call("$shift_time_of_day",
+                          {left, apply_sign(name, convert_operand(std::move(right), kInterval))});
+}
+
+// `name` is @>, <@, &&, = or <>.
+ExpressionPointer TypeRules::compare_arrays(std::string_view name, ExpressionPointer left,
+                                            ExpressionPointer right) {
+  const SqlType type = (left->type.is_array ? left : right)->type.strip_modifier();
+  for (ExpressionPointer* operand : {&left, &right}) {
+    if ((*operand)->type != kUnknown && (*operand)->type.strip_modifier() != type) {
+      throw_undefined_operator(name, left->type, right->type);
+    }
+    *operand = convert_operand(*operand, type);
+  }
+  if (!SqlType(type.id).is_comparable()) {
+    throw_unsupported_operator(name, type, type);
+  }
+  if (name == "<@") {
+    std::swap(left, right);
+  }
+  const ExpressionPointer result = make_scalar_call(name == "&&"                  ? "$overlaps"
+                                                    : name == "=" || name == "<>" ? "$equal_arrays"
+                                                                                  : "$contains",
+                                                    {left, right});
+  return name == "<>" ? make_operator(Opcode::kNot, kBool, {result}) : result;
 }
 
 // The cluster can add an interval whose length is known.

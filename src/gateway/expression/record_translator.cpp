@@ -93,6 +93,13 @@ ExpressionPointer ExpressionTranslator::resolve_name(const std::vector<std::stri
     throw SqlError(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"",
                    names[0]);
   }
+  if (names.back() == "xmax" || names.back() == "xmin" || names.back() == "ctid") {
+    throw_unsupported("the system column " + names.back());
+  }
+  if (context_.uses_system_view) {
+    throw_unsupported(
+        fmt::format("the column \"{}\" of the system catalog", fmt::join(names, ".")));
+  }
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", fmt::join(names, "."));
 }
 

@@ -18,6 +18,8 @@ struct RowFunction {
     kSeries,   // generate_series: the arguments are the first and last integer, and the step.
   };
 
+  enum class SetOperation : std::uint8_t { kUnion, kExcept, kIntersect };
+
   struct Branch {
     std::shared_ptr<const Plan> plan;
     ExpressionList values;  // Convert a row of `plan` to `columns`.
@@ -29,7 +31,8 @@ struct RowFunction {
   bool is_volatile = false;
   RoutinePointer routine{};
   std::vector<Branch> branches{};
-  RoutinePointer array_routine{};  // As in RowTrigger.
+  RoutinePointer array_routine{};                     // As in RowTrigger.
+  SetOperation set_operation = SetOperation::kUnion;  // Any other has two `branches`.
 };
 
 }  // namespace tessdb::gateway

@@ -1,5 +1,7 @@
 #include "gateway/expression/scalar_functions.h"
 
+#include <array>
+#include <bit>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
@@ -120,6 +122,82 @@ Value check_label(const ScalarCall& call) {
   return call.arguments[0];
 }
 
+Value compute_square_root(const ScalarCall& call) {
+  if (call.arguments[0].get_double() < 0) {
+    throw SqlError(sqlstate::kInvalidPowerArgument, "cannot take square root of a negative number");
+  }
+  return std::sqrt(call.arguments[0].get_double());
+}
+
+// As in PostgreSQL 15, a power with an integer exponent has at least 16 digits after the point.
+Value compute_numeric_power(const ScalarCall& call) {
+  constexpr std::int64_t kMaxExponent = 64;
+  constexpr std::size_t kMinScale = 16;
+  const Value exponent = compute_cast(call.arguments[1], kInt8);
+  if (compare_decimals(compute_cast(exponent, kNumeric).get_string(), call.get_text(1)) != 0 ||
+      exponent.get_int64() > kMaxExponent || exponent.get_int64() < -kMaxExponent) {
+    throw_unsupported("power of numeric with an exponent other than an integer from -64 to 64");
+  }
+  const std::string_view base = call.get_text(0);
+  const std::size_t point = base.find('.');
+  const std::size_t scale =
+      std::max(kMinScale, point == std::string_view::npos ? 0 : base.size() - point - 1);
+  Value result = make_decimal("1");
+  for (std::int64_t count = std::abs(exponent.get_int64()); count > 0; --count) {
+    result = compute_operator(Opcode::kMultiply, result, call.arguments[0]);
+  }
+  if (exponent.get_int64() < 0 && compare_decimals(base, "0") == 0) {
+    throw SqlError(sqlstate::kInvalidPowerArgument, "zero raised to a negative power is undefined");
+  }
+  if (exponent.get_int64() < 0) {
+    result = compute_operator(Opcode::kDivide, make_decimal(round_decimal("1", 2 * scale)), result);
+  }
+  return make_decimal(round_decimal(result.get_string(), static_cast<std::uint32_t>(scale)));
+}
+
+// PostgreSQL's hash_bytes, which is Bob Jenkins's lookup3.
+Value hash_text(const ScalarCall& call) {
+  std::string_view text = call.get_text(0);
+  std::array<std::uint32_t, 3> state{};
+  state.fill(0x9E3779B9 + static_cast<std::uint32_t>(text.size()) + 3923095);
+  for (bool is_last = false; !is_last; text.remove_prefix(is_last ? 0 : 12)) {
+    is_last = text.size() < 12;
+    for (std::size_t index = 0; index < std::min<std::size_t>(text.size(), 12); ++index) {
+      state[index / 4] += std::uint32_t{static_cast<std::uint8_t>(text[index])}
+                          << 8 * (index % 4 + (is_last && index >= 8 ? 1 : 0));
+    }
+    for (std::size_t step = 0; const int shift : {4, 6, 8, 16, 19, 4}) {
+      if (!is_last) {
+        std::uint32_t& source = state[(step + 2) % 3];
+        state[step % 3] = (state[step % 3] - source) ^ std::rotl(source, shift);
+        source += state[++step % 3];
+      }
+    }
+  }
+  for (std::size_t step = 2; const int shift : {14, 11, 25, 16, 4, 14, 24}) {
+    const std::uint32_t source = state[(step + 2) % 3];
+    state[step % 3] = (state[step % 3] ^ source) - std::rotl(source, shift);
+    ++step;
+  }
+  return static_cast<std::int32_t>(state[2]);
+}
+
+Value take_advisory_lock(const ScalarCall& call) {
+  const auto first = static_cast<std::uint64_t>(call.get_integer(0));
+  call.session.take_advisory_lock(
+      call.arguments.size() == 1 ? first
+                                 : first << 32 ^ static_cast<std::uint32_t>(call.get_integer(1)));
+  return "";
+}
+
+// The arguments are a value, whether it is valid, and the SQLSTATE and the message of the error.
+Value check_domain_value(const ScalarCall& call) {
+  if (call.arguments[1] == ValueView(false)) {
+    throw SqlError(call.get_text(2), "{}", call.get_text(3));
+  }
+  return call.arguments[0];
+}
+
 std::vector<ScalarFunction> list_all_scalar_functions() {
   std::vector<ScalarFunction> functions = {
       {"round", kNumeric, {kNumeric, kInt4}, round_numeric<false>},
@@ -132,6 +210,21 @@ std::vector<ScalarFunction> list_all_scalar_functions() {
       {"ceil", kFloat8, {kFloat8}, apply_to_double<std::ceil>, false},
       {"floor", kFloat8, {kFloat8}, apply_to_double<std::floor>, false},
       {"power", kFloat8, {kFloat8, kFloat8}, compute_power},
+      {"power", kNumeric, {kNumeric, kNumeric}, compute_numeric_power},
+      {"sqrt", kFloat8, {kFloat8}, compute_square_root},
+      {"pg_table_is_visible", kBool, {kInt8}, [](const ScalarCall&) { return Value(true); }, false},
+      // No session can be listening.
+      {"pg_notify",
+       kVoid,
+       {kText, kText},
+       [](const ScalarCall&) { return Value(""); },
+       false,
+       true},
+      {"hashtext", kInt4, {kText}, hash_text, false},
+      // A program may omit it, because serializability needs no lock.
+      {"pg_advisory_xact_lock", kVoid, {kInt8}, take_advisory_lock, false},
+      {"pg_advisory_xact_lock", kVoid, {kInt4, kInt4}, take_advisory_lock, false},
+      {"$check_domain", kUnknown, {}, check_domain_value, true, true},
       {"random", kFloat8, {}, generate_random_fraction, false, false, true},
       {"gen_random_uuid", kUuid, {}, generate_random_uuid, false, false, true},
       {"$count_elements",
@@ -144,6 +237,8 @@ std::vector<ScalarFunction> list_all_scalar_functions() {
       {"$sort_records", kUnknown, {}, sort_records, false},
       {"$check_label", kText, {}, check_label},
   };
+  std::ranges::move(list_array_functions(), std::back_inserter(functions));
+  std::ranges::move(list_number_formats(), std::back_inserter(functions));
   std::ranges::move(list_json_functions(), std::back_inserter(functions));
   std::ranges::move(list_regex_functions(), std::back_inserter(functions));
   std::ranges::move(list_text_functions(), std::back_inserter(functions));

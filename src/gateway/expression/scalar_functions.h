@@ -42,7 +42,9 @@ ExpressionPointer make_scalar_call(const ScalarFunction& function, ExpressionLis
 ExpressionPointer make_scalar_call(std::string_view name, ExpressionList arguments);
 
 // The parts of the list, each of which has a file.
+std::vector<ScalarFunction> list_array_functions();
 std::vector<ScalarFunction> list_json_functions();
+std::vector<ScalarFunction> list_number_formats();
 std::vector<ScalarFunction> list_regex_functions();
 std::vector<ScalarFunction> list_text_functions();
 std::vector<ScalarFunction> list_time_functions();

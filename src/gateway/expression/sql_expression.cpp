@@ -55,6 +55,8 @@ bool SqlExpression::has_volatile_root() const {
   return function == SqlFunction::kNextValue ||
          (function == SqlFunction::kSessionCall &&
           (session_function == SessionFunction::kSleep ||
+           session_function == SessionFunction::kSetSetting ||
+           session_function == SessionFunction::kAdvanceSequence ||
            session_function == SessionFunction::kOutcome)) ||
          (function == SqlFunction::kScalar && get_scalar_function(index).is_volatile) ||
          (function == SqlFunction::kCall && row_function->is_volatile);

@@ -20,7 +20,10 @@ enum class SessionFunction : std::uint8_t {
   kCurrentSchema,
   kCurrentSetting,
   kBackendPid,
+  kIsInRecovery,
   kSleep,
+  kSetSetting,       // Its argument is a record of those of set_config.
+  kAdvanceSequence,  // Likewise of a table, its column, the last used number and the result.
   kUnlockAll,
   kTransactionId,
   kOutcome,

@@ -156,6 +156,9 @@ ExpressionPointer TypeRules::convert_to_enum(ExpressionPointer value, const SqlT
 }
 
 ExpressionPointer get_sort_value(const ExpressionPointer& value) {
+  if (value->type == kInterval) {
+    return make_scalar_call("$interval_length", {value});
+  }
   if (!value->type.enum_type) {
     return value;
   }
@@ -196,6 +199,17 @@ ExpressionPointer TypeRules::convert_base_type(ExpressionPointer value, SqlType 
     return category == TypeCategory::kNumber ? convert_number(std::move(value), target)
            : category == TypeCategory::kTime ? convert_time(std::move(value), target)
                                              : value;
+  }
+  if (target == kTimeOfDay && (source == kTimestamp || source == kTimestampTz) &&
+      context != CastContext::kImplicit) {
+    return make_scalar_call("$time_of_day", {convert_time_zone(std::move(value), kTimestamp)});
+  }
+  if (target == kTimeOfDay && source == kInterval && context != CastContext::kImplicit) {
+    return make_scalar_call("$shift_time_of_day", {make_literal(0, kTimeOfDay), std::move(value)});
+  }
+  if (target == kInterval && source == kTimeOfDay) {
+    return make_scalar_call("$join_interval",
+                            {std::move(value), make_literal(0, kInt8), make_literal(0, kInt8)});
   }
   if (category == TypeCategory::kString && context != CastContext::kImplicit) {
     return format_text(std::move(value));

@@ -28,7 +28,8 @@ struct TranslationContext {
   const VariableNames* variables = nullptr;
   VariableNames::Scope variable_scope = 0;
   std::set<std::uint32_t>* used_parameters = nullptr;  // Receives their indexes.
-  bool has_current_time_literal = false;               // Such as 'now' or 'today'.
+  bool uses_system_view = false;          // Those have only some of PostgreSQL's columns.
+  bool has_current_time_literal = false;  // Such as 'now' or 'today'.
 };
 
 // The members are defined in type_rules.cpp and operator_rules.cpp.
@@ -82,6 +83,10 @@ class TypeRules {
                                      ExpressionPointer right);
   ExpressionPointer apply_time_arithmetic(Opcode opcode, std::string_view name,
                                           ExpressionPointer left, ExpressionPointer right);
+  ExpressionPointer apply_time_of_day_arithmetic(std::string_view name, ExpressionPointer left,
+                                                 ExpressionPointer right);
+  ExpressionPointer compare_arrays(std::string_view name, ExpressionPointer left,
+                                   ExpressionPointer right);
   ExpressionPointer shift_time(Opcode opcode, ExpressionPointer time, ExpressionPointer interval);
   ExpressionPointer apply_bitwise_operator(SqlFunction function, std::string_view name,
                                            ExpressionPointer left, ExpressionPointer right);
@@ -91,7 +96,7 @@ class TypeRules {
   ExpressionPointer apply_concatenation(ExpressionPointer left, ExpressionPointer right);
 };
 
-// Returns the position of the label for an enum, and otherwise `value`.
+// Returns the position of the label for an enum, the length of an interval, and otherwise `value`.
 ExpressionPointer get_sort_value(const ExpressionPointer& value);
 // Values of type char are computed without trailing spaces. Returns the expression that has those
 // which PostgreSQL outputs, if the type of `value` does not tell their number.

@@ -266,8 +266,14 @@ ExpressionPointer TableReference::reference_column(std::uint16_t column_index) c
   return make_column(source, offset + column_index, column.type, column.name);
 }
 
+ExpressionPointer validate_stored_value(const ExpressionPointer& column) {
+  return column->type.is_storable()
+             ? column
+             : relabel_type(make_scalar_call("$validate_encoding", {column}), column->type);
+}
+
 ExpressionPointer TableReference::reference_value(std::uint16_t column_index) const {
-  ExpressionPointer value = reference_column(column_index);
+  ExpressionPointer value = validate_stored_value(reference_column(column_index));
   return table->is_untrimmed && value->type.id == SqlTypeId::kChar &&
                  !has_char_key(get_definition())
              ? make_operator(Opcode::kTrimSpaces, value->type, {value})

@@ -76,4 +76,7 @@ struct AccessPath {
 AccessPath choose_access_path(const TableReference& target, const ExpressionList& conjuncts,
                               SourceSet known_sources, AccessPolicy policy);
 
+// The library can store any bytes in a column of an array or an interval. Invalid ones become null.
+ExpressionPointer validate_stored_value(const ExpressionPointer& column);
+
 }  // namespace tessdb::gateway

@@ -1,6 +1,8 @@
 #include "gateway/planner/from_clause.h"
 
+#include "gateway/catalog/system_views.h"
 #include "gateway/expression/row_function.h"
+#include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -36,6 +38,33 @@ ExpressionPointer convert_long_list(const ExpressionPointer& conjunct) {
   return make_function(SqlFunction::kIsElement, SqlTypeId::kBool,
                        {subject, make_function(SqlFunction::kMakeArray, {subject->type.id, true},
                                                std::move(values))});
+}
+
+ExpressionPointer add_ordinality(const SqlExpression& call) {
+  RowFunction function = *call.row_function;
+  if (function.kind != RowFunction::Kind::kUnnest || call.operands[0]->is_volatile) {
+    throw_unsupported("WITH ORDINALITY of a function other than unnest");
+  }
+  function.columns.push_back({"ordinality", SqlTypeId::kInt8});
+  ExpressionList arrays = call.operands;
+  arrays.push_back(make_scalar_call("$list_positions", call.operands));
+  return make_call(std::make_shared<const RowFunction>(std::move(function)), CallMode::kValue,
+                   std::move(arrays));
+}
+
+// Does nothing unless `conjunct` equates a value of the table `bit` with one of earlier sources.
+void add_hash_key(const SqlExpression& conjunct, SourceSet bit, Source& source) {
+  if (!conjunct.is_operator(Opcode::kEqual) || conjunct.is_volatile || conjunct.has_call) {
+    return;
+  }
+  const std::size_t side = conjunct.operands[0]->sources == bit ? 0 : 1;
+  const ExpressionPointer& key = conjunct.operands[side];
+  const ExpressionPointer& probe = conjunct.operands[1 - side];
+  if (key->sources == bit && (probe->sources & bit) == 0 &&
+      key->type.get_info().value_type == probe->type.get_info().value_type) {
+    source.hash_keys.push_back(key);
+    source.probe_keys.push_back(probe);
+  }
 }
 
 std::string get_alias(const ParseNode& relation) {
@@ -121,7 +150,7 @@ void FromClause::add_items(const std::vector<ParseNode>& items) {
   }
 }
 
-void FromClause::add_item(const ParseNode& node) {
+void FromClause::add_item(const ParseNode& node, bool is_outer) {
   if (node.get_type() == "JoinExpr") {
     return add_join(node);
   }
@@ -135,7 +164,8 @@ void FromClause::add_item(const ParseNode& node) {
     node.reject_node();
   }
   std::size_t depth = 0;
-  for (const PlanningState* state = &state_; state != nullptr && !node["schemaname"];
+  for (const PlanningState* state = &state_;
+       state != nullptr && !node["schemaname"] && state->initial_view_depth == state_.view_depth;
        state = state->parent, ++depth) {
     const std::vector<Query>& queries = state->plan.queries;
     if (const auto query = std::ranges::find(queries, get_relation_name(node), &Query::name);
@@ -143,6 +173,15 @@ void FromClause::add_item(const ParseNode& node) {
       return scope_.add_relation(get_alias(node),
                                  add_query_result(query - queries.begin(), get_alias(node), depth));
     }
+  }
+  if (const std::optional<std::string> definition = define_system_view(node, state_.schema)) {
+    node["alias"].allow_fields({"aliasname"});
+    state_.get_dependencies().push_back(state_.schema.get_catalog_table());
+    state_.context.uses_system_view = true;
+    return scope_.add_relation(get_alias(node), add_view(*definition, false));
+  }
+  if (const std::string* definition = state_.schema.find_view(get_relation_name(node))) {
+    return scope_.add_relation(get_alias(node), add_view(*definition, !is_outer));
   }
   add_table(node);
 }
@@ -157,22 +196,24 @@ void FromClause::add_subquery(const ParseNode& node) {
 }
 
 void FromClause::add_function(const ParseNode& node) {
-  if (node["ordinality"] || node["is_rowsfrom"] || node["coldeflist"]) {
-    throw_unsupported("WITH ORDINALITY, ROWS FROM or a column definition list");
+  if (node["is_rowsfrom"] || node["coldeflist"]) {
+    throw_unsupported("ROWS FROM or a column definition list");
   }
   const ParseNode function = node.get_list("functions")[0].get_list("items")[0];
-  const ExpressionPointer call =
+  ExpressionPointer call =
       function.get_type() == "FuncCall" ? translator_.translate_row_function(function) : nullptr;
   if (!call) {
     translator_.translate_node(function);
     throw_unsupported("a built-in function in FROM, other than unnest and generate_series,");
   }
-  const RoutinePointer& routine = call->row_function->routine;
+  const RoutinePointer routine = call->row_function->routine;
+  const std::size_t column_count = call->row_function->columns.size();
+  call = node["ordinality"] ? add_ordinality(*call) : call;
   const std::string alias = node["alias"] ? get_alias(node) : call->row_function->name;
   NamedValues columns = add_call(call);
   if (columns[0].value->type.row_type) {
     columns = list_fields(columns[0].value);
-  } else if (columns.size() == 1) {
+  } else if (column_count == 1 && (routine || !call->row_function->name.starts_with("json"))) {
     columns[0].name = alias;
     for (std::size_t index = 0; routine && index < routine->parameters.size(); ++index) {
       if (const RoutineParameter& parameter = routine->parameters[index];
@@ -182,12 +223,18 @@ void FromClause::add_function(const ParseNode& node) {
     }
   }
   rename_columns(node["alias"].get_names("colnames"), alias, columns);
+  if (column_count == 1 && !routine) {
+    scope_.add_scalar_alias(alias, columns[0].value);
+  }
   scope_.add_relation(alias, std::move(columns));
 }
 
 void FromClause::add_join(const ParseNode& node) {
   const std::string_view type = node.get_text("jointype").substr(std::strlen("JOIN_"));
-  if ((type != "INNER" && type != "LEFT") || node["isNatural"]) {
+  // A RIGHT JOIN of two items is a LEFT JOIN of them in the other order.
+  const bool is_reversed = type == "RIGHT" && node["larg"].get_type() != "JoinExpr" &&
+                           !node["usingClause"] && node["rarg"].get_type() == "RangeVar";
+  if ((type != "INNER" && type != "LEFT" && !is_reversed) || node["isNatural"]) {
     throw_unsupported(fmt::format("{} JOIN", node["isNatural"] ? "NATURAL" : type));
   }
   if (node["rarg"].get_type() == "JoinExpr") {
@@ -195,12 +242,19 @@ void FromClause::add_join(const ParseNode& node) {
   }
   node.allow_fields({"jointype", "larg", "rarg", "usingClause", "quals"});
   const std::size_t left_begin = scope_.get_unqualified_columns().size();
-  add_item(node["larg"]);
+  const bool is_outer = type != "INNER";
+  add_item(node[is_reversed ? "rarg" : "larg"]);
   const std::size_t right_begin = scope_.get_unqualified_columns().size();
-  add_item(node["rarg"]);
+  add_item(node[is_reversed ? "larg" : "rarg"], is_outer);
+  if (is_reversed) {
+    const auto columns = std::span(scope_.get_unqualified_columns()).subspan(left_begin);
+    std::rotate(columns.begin(),
+                columns.begin() + static_cast<std::ptrdiff_t>(right_begin - left_begin),
+                columns.end());
+  }
   Item& item = items_.back();
-  item.source.is_outer = type == "LEFT";
-  if (item.source.is_outer) {
+  if (is_outer) {
+    item.source.is_outer = true;
     scope_.record_outer_join();
   }
   if (node["quals"] || node["usingClause"]) {
@@ -208,7 +262,7 @@ void FromClause::add_join(const ParseNode& node) {
                      node["quals"]
                          ? translator_.translate_predicate(node["quals"], "JOIN/ON")
                          : merge_columns(node.get_names("usingClause"), left_begin, right_begin),
-                     item.source.is_outer ? item.outer_conjuncts : conjuncts_);
+                     is_outer ? item.outer_conjuncts : conjuncts_);
   }
 }
 
@@ -295,9 +349,8 @@ void FromClause::plan_joins() {
     std::rotate(next, best, best + 1);
     if (next->builder) {
       if (!best_path.has_key() && next != items_.begin()) {
-        throw_unsupported(
-            fmt::format("a JOIN without a key or index of \"{}\"", next->source.alias),
-            "Compare the columns of a key or an index with =.");
+        next->source.is_hashed = true;
+        best_path = choose_path(*next, 0);
       }
       TableOperation& read = next->builder->result;
       read.access = std::move(best_path);
@@ -341,8 +394,12 @@ void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_l
     const ExpressionPointer filter = has_one_row ? conjunct : convert_long_list(conjunct);
     const bool is_pushed =
         access != nullptr && filter->is_pushable(item.bit) &&
+        (!item.source.is_hashed || (filter->sources & ~item.bit) == 0) &&
         (filter->node_count <= kMaxRepeatedNodeCount || !access->has_several_keys());
     (is_pushed ? item.builder->filter : item.source.join_filter).push_back(filter);
+    if (item.source.is_hashed && !is_pushed) {
+      add_hash_key(*filter, item.bit, item.source);
+    }
   }
 }
 

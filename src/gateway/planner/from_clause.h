@@ -62,7 +62,12 @@ class FromClause {
   };
 
   SourceSet allocate_source();
-  void add_item(const ParseNode& node);
+  // With `is_outer`, it is the right operand of a left join.
+  void add_item(const ParseNode& node, bool is_outer = false);
+  // view_planner.cpp. Both return the view's columns.
+  NamedValues add_view(const std::string& definition, bool may_merge);
+  NamedValues merge_view(const ParseNode& select);
+
   NamedValues add_rows(Source source, const std::vector<OutputColumn>& columns);
   void add_subquery(const ParseNode& node);
   void add_function(const ParseNode& node);

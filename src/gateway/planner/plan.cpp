@@ -26,9 +26,9 @@ bool is_result_part(const ExpressionPointer& value) {
 bool is_sole_call(const Plan& plan) {
   const Query& query = plan.get_main_query();
   const OutputPlan& output = query.output;
-  if (plan.queries.size() > 1 || query.write || query.sources.size() > 1 || output.is_grouped ||
-      output.is_distinct || output.limit || output.offset || !query.filter.empty() ||
-      !std::ranges::all_of(output.values, is_result_part)) {
+  if (plan.queries.size() > 1 || query.write || query.sources.size() > 1 ||
+      output.combines_rows() || output.is_distinct || output.limit || output.offset ||
+      !query.filter.empty() || !std::ranges::all_of(output.values, is_result_part)) {
     return false;
   }
   if (query.sources.empty()) {

@@ -11,12 +11,16 @@ struct ProgramCache;
 
 // What the gateway does with the rows of a query.
 struct OutputPlan {
+  // Returns true if an output row can depend on several input rows.
+  [[nodiscard]] bool combines_rows() const { return is_grouped || !windows.empty(); }
+
   std::vector<OutputColumn> columns;
   ExpressionList values;  // Those of `columns`, and then other sort keys.
   bool is_grouped = false;
   ExpressionList group_keys;
   std::vector<Aggregate> aggregates;
   ExpressionList group_filter;  // HAVING.
+  std::vector<WindowCall> windows;
   bool is_distinct = false;
   std::vector<std::size_t> distinct_keys;  // The indexes of the values of DISTINCT ON.
   std::vector<SortKey> sort_keys;
@@ -42,6 +46,11 @@ struct Source {
   bool is_outer = false;       // A row without a match is kept.
   ExpressionList join_filter;  // Decides what matches.
   ExpressionList filter;       // Applies to the joined rows.
+  // The table has no key for the join, so `read` runs once. Its rows are found by their values of
+  // `hash_keys`, which must equal those of `probe_keys` for the input row.
+  bool is_hashed = false;
+  ExpressionList hash_keys{};
+  ExpressionList probe_keys{};
   // For LockWait::kSkip: reads a row of `read` again, and all conditions that it must satisfy.
   std::optional<TableOperation> read_by_key{};
   ExpressionList conjuncts{};

@@ -70,6 +70,7 @@ std::vector<std::string> describe_query(const Query& query, const Plan& plan) {
                     (source.read   ? describe_operation(*source.read)
                      : source.call ? "Read the rows of " + source.alias
                                    : "Read the result of " + (name.empty() ? "SELECT" : name)));
+    add_line_if(source.is_hashed, "Match the rows in the gateway");
     add_line_if(!source.join_filter.empty() || !source.filter.empty(), "Filter in the gateway");
   }
   if (query.write) {
@@ -80,6 +81,7 @@ std::vector<std::string> describe_query(const Query& query, const Plan& plan) {
   add_line_if(!std::ranges::all_of(query.triggers, is_foreign_key), "Run triggers");
   add_line_if(lines.empty(), "Compute one row");
   add_line_if(query.output.is_grouped, "Group in the gateway");
+  add_line_if(!query.output.windows.empty(), "Compute window functions in the gateway");
   add_line_if(query.output.is_distinct, "Remove duplicates in the gateway");
   add_line_if(!query.output.sort_keys.empty(), "Sort in the gateway");
   return lines;

@@ -1,6 +1,7 @@
 #include "gateway/planner/planning_state.h"
 
 #include "gateway/expression/row_function.h"
+#include "gateway/memory_growth.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
 
@@ -16,9 +17,9 @@ std::vector<ParseNode> list_union_operands(const ParseNode& select) {
   do {
     operands.push_back(node["rarg"]);
     node = node["larg"];
-  } while (node.get_text("op") == "SETOP_UNION" && (node["all"] || !select["all"]) &&
-           !node["withClause"] && !node["limitCount"] && !node["limitOffset"] &&
-           !node["sortClause"]);
+  } while (select.get_text("op") == "SETOP_UNION" && node.get_text("op") == "SETOP_UNION" &&
+           (node["all"] || !select["all"]) && !node["withClause"] && !node["limitCount"] &&
+           !node["limitOffset"] && !node["sortClause"]);
   operands.push_back(node);
   std::ranges::reverse(operands);
   return operands;
@@ -111,6 +112,7 @@ std::shared_ptr<const Plan> PlanningState::plan_nested(const ParseNode& select, 
   nested.parent = this;
   nested.outer_scope = &outer;
   nested.depth_ = depth_ + 1;
+  nested.initial_view_depth = nested.view_depth = view_depth;
   nested.plan_queries(select, row_limit, std::move(expected_types));
   if (nested_plan->has_write()) {
     throw SqlError(sqlstate::kFeatureNotSupported,
@@ -126,6 +128,23 @@ std::shared_ptr<const Plan> PlanningState::plan_nested(const ParseNode& select, 
     plan.add_fallback(*nested_plan->fallback);
   }
   return nested_plan;
+}
+
+std::shared_ptr<const Plan> PlanningState::plan_view(const ParseNode& select) const {
+  check_memory_growth();
+  auto view_plan = std::make_shared<Plan>();
+  TranslationContext view_context{context.time, context.assumes_utc};
+  PlanningState state(schema, view_context, policy, *view_plan);
+  state.depth_ = depth_;
+  state.initial_view_depth = state.view_depth = view_depth;
+  state.plan_queries(select, 0);
+  if (!view_context.parameter_types.empty()) {
+    throw SqlError(sqlstate::kUndefinedParameter, "a view cannot have a parameter");
+  }
+  if (view_plan->has_write()) {
+    throw_unsupported("a view with a WITH query that writes");
+  }
+  return view_plan;
 }
 
 ExpressionPointer PlanningState::plan_subquery(const ParseNode& select, const NameScope& outer,
@@ -152,7 +171,10 @@ ExpressionPointer PlanningState::plan_subquery(const ParseNode& select, const Na
 
 ExpressionPointer PlanningState::plan_union(const ParseNode& select, const NameScope& outer) {
   OuterScope scope{outer};
-  RowFunction function{RowFunction::Kind::kQueries, "UNION"};
+  using enum RowFunction::SetOperation;
+  const std::string name(select.get_text("op").substr(std::strlen("SETOP_")));
+  RowFunction function{RowFunction::Kind::kQueries, name};
+  function.set_operation = name == "UNION" ? kUnion : name == "EXCEPT" ? kExcept : kIntersect;
   std::vector<SqlType> first_types;
   for (const ParseNode& operand : list_union_operands(select)) {
     const std::shared_ptr<const Plan> nested = plan_nested(operand, scope, 0, first_types);
@@ -166,8 +188,8 @@ ExpressionPointer PlanningState::plan_union(const ParseNode& select, const NameS
       std::ranges::replace(first_types, SqlType(), SqlType(SqlTypeId::kText));
     }
     if (values.size() != first_types.size() || values.empty()) {
-      throw SqlError(sqlstate::kSyntaxError,
-                     "each UNION query must have the same number of columns");
+      throw SqlError(sqlstate::kSyntaxError, "each {} query must have the same number of columns",
+                     name);
     }
   }
   TypeRules rules(context);
@@ -176,7 +198,7 @@ ExpressionPointer PlanningState::plan_union(const ParseNode& select, const NameS
     for (const RowFunction::Branch& branch : function.branches) {
       values.push_back(branch.values[index]);
     }
-    function.columns[index].type = rules.unify_types(values, "UNION");
+    function.columns[index].type = rules.unify_types(values, name);
     for (std::size_t number = 0; number < values.size(); ++number) {
       function.branches[number].values[index] = restore_padding(values[number]);
     }

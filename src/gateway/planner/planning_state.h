@@ -19,6 +19,8 @@ class PlanningState final : public SubqueryPlanner {
   ExpressionPointer plan_subquery(const ParseNode& select, const NameScope& outer,
                                   CallMode mode) override;
   ExpressionPointer plan_union(const ParseNode& select, const NameScope& outer);
+  // Returns the plan of a view's query by itself. It changes nothing of this state.
+  [[nodiscard]] std::shared_ptr<const Plan> plan_view(const ParseNode& select) const;
 
   [[nodiscard]] const SchemaCache& get_schema() const override { return schema; }
   std::vector<SqlTablePointer>& get_dependencies() override { return dependencies_; }
@@ -40,6 +42,9 @@ class PlanningState final : public SubqueryPlanner {
   std::vector<std::size_t> range_write_targets;
   // The index of a query, and that of an earlier one whose result it reads.
   std::vector<std::pair<std::size_t, std::size_t>> query_references;
+  // The number of views around `plan`, and around the part of it that is being planned.
+  std::size_t initial_view_depth = 0;
+  std::size_t view_depth = 0;
   // These are null unless `plan` is that of a subquery.
   PlanningState* parent = nullptr;
   OuterScope* outer_scope = nullptr;

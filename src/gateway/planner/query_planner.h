@@ -59,6 +59,10 @@ class QueryPlanner {
   void check_expiry_assignment(const SqlTable& table, std::uint16_t column_index) const;
   void translate_returning(const ParseNode& statement);
   void check_generated_column(const SqlTable& table, std::uint16_t column_index) const;
+  ExpressionPointer translate_generated_value(const SqlTable& table, std::uint16_t column_index,
+                                              const ExpressionList& row);
+  void assign_generated_columns(const TableReference& target,
+                                std::vector<ColumnAssignment>& assignments);
   void add_foreign_key_triggers(TableOperationBuilder& builder);
   void add_gateway_checks(TableOperationBuilder& builder);
   void finish_write(TableOperationBuilder builder);

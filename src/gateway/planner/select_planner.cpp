@@ -11,10 +11,10 @@ void check_select_clauses(const ParseNode& statement) {
   statement.allow_fields({"withClause", "distinctClause", "targetList", "fromClause", "whereClause",
                           "groupClause", "havingClause", "sortClause", "limitCount", "limitOffset",
                           "limitOption", "lockingClause", "op", "all", "larg", "rarg",
-                          "valuesLists"});
+                          "valuesLists", "windowClause"});
   if (const std::string_view operation = statement.get_text("op");
-      operation != "SETOP_NONE" && operation != "SETOP_UNION") {
-    throw_unsupported(operation.substr(std::strlen("SETOP_")));
+      operation != "SETOP_UNION" && statement["all"]) {
+    throw_unsupported(fmt::format("{} ALL", operation.substr(std::strlen("SETOP_"))));
   }
   if (statement.get_text("limitOption") == "LIMIT_OPTION_WITH_TIES") {
     throw_unsupported("WITH TIES");
@@ -48,7 +48,9 @@ void QueryPlanner::plan_select(const ParseNode& statement) {
     select_all_rows(statement);
   }
   translator_.collect_aggregates(&output_.aggregates);
+  translator_.collect_windows(&output_.windows, statement.get_list("windowClause"));
   translate_targets(statement.get_list("targetList"));
+  translator_.collect_windows(nullptr);
   translator_.collect_aggregates(nullptr);
   from_.add_condition(statement["whereClause"]);
   translate_group_keys(statement.get_list("groupClause"));
@@ -56,14 +58,16 @@ void QueryPlanner::plan_select(const ParseNode& statement) {
   if (statement["havingClause"]) {
     output_.group_filter = {translator_.translate_predicate(statement["havingClause"], "HAVING")};
   }
+  translator_.collect_windows(&output_.windows, statement.get_list("windowClause"));
   translate_sort_keys(statement);
+  translator_.collect_windows(nullptr);
   translator_.collect_aggregates(nullptr);
   output_.limit = translate_row_count(statement["limitCount"], "LIMIT");
   output_.offset = translate_row_count(statement["limitOffset"], "OFFSET");
   output_.is_grouped =
       !output_.aggregates.empty() || !output_.group_keys.empty() || !output_.group_filter.empty();
-  if (has_set_function_ && output_.is_grouped) {
-    throw_unsupported("a set-returning function in the select list of a grouped query");
+  if (has_set_function_ && output_.combines_rows()) {
+    throw_unsupported("a set-returning function in a select list with grouping or a window");
   }
   if (!output_.limit && row_limit_ > 0) {
     output_.limit = make_literal(row_limit_, SqlTypeId::kInt8);
@@ -79,8 +83,8 @@ void QueryPlanner::plan_select(const ParseNode& statement) {
                        get_relation_name(relation));
       }
     }
-    if (output_.is_grouped || statement["distinctClause"] || output_.is_distinct) {
-      throw_unsupported("a locking clause with DISTINCT, GROUP BY or an aggregate");
+    if (output_.combines_rows() || statement["distinctClause"] || output_.is_distinct) {
+      throw_unsupported("a locking clause with DISTINCT, GROUP BY, a window or an aggregate");
     }
     // The commit validates every read, which is all that the shared modes promise.
     if (locking.get_text("strength").ends_with("UPDATE")) {
@@ -132,7 +136,8 @@ ExpressionPointer QueryPlanner::translate_values(const std::vector<ParseNode>& r
 
 void QueryPlanner::plan_copy_to(const ParseNode& statement) {
   const TableReference table = from_.add_table(statement["relation"]);
-  for (const std::uint16_t index : table.table->resolve_columns(statement.get_names("attlist"))) {
+  for (const std::uint16_t index :
+       table.table->resolve_copied_columns(statement.get_names("attlist"))) {
     add_output_column(table.table->columns[index].name, table.reference_value(index));
   }
   finish_select();
@@ -141,8 +146,13 @@ void QueryPlanner::plan_copy_to(const ParseNode& statement) {
 void QueryPlanner::finish_select() {
   query_.returns_rows = true;
   ExpressionList needed_values = output_.group_keys;
+  ExpressionList window_inputs;
+  for (const WindowCall& call : output_.windows) {
+    std::ranges::move(call.list_inputs(), std::back_inserter(window_inputs));
+  }
+  needed_values.insert(needed_values.end(), window_inputs.begin(), window_inputs.end());
   if (output_.is_grouped) {
-    for (const ExpressionList& values : {output_.values, output_.group_filter}) {
+    for (const ExpressionList& values : {output_.values, output_.group_filter, window_inputs}) {
       std::ranges::for_each(values, [this](const auto& value) { check_grouping(value); });
     }
     for (const Aggregate& aggregate : output_.aggregates) {
@@ -152,7 +162,7 @@ void QueryPlanner::finish_select() {
   pad_output_values();
   from_.plan_joins();
   if (TableOperationBuilder* read = from_.find_single_read();
-      read != nullptr && !output_.is_grouped) {
+      read != nullptr && !output_.combines_rows()) {
     push_down_order(*read);
     push_down_output(*read);
   }
@@ -166,7 +176,7 @@ void QueryPlanner::finish_select() {
 std::size_t QueryPlanner::translate_sort_value(const ParseNode& node, std::string_view clause) {
   ExpressionPointer value = find_output_value(node);
   value = value ? value : translator_.resolve_unknown(translator_.translate_node(node));
-  check_ordered_type(value, clause);
+  check_ordered_type(get_sort_value(value), clause);
   if (output_.is_distinct && find_expression(output_.values, value) == output_.values.end()) {
     throw SqlError(sqlstate::kInvalidColumnReference,
                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list");

@@ -36,7 +36,7 @@ void translate_sql(std::string_view input) {
   for (const ParseNode& statement : tree.get_statements()) {
     const std::string_view type = statement.get_type();
     if (is_definition(statement)) {
-      translate_definition(statement, schema, {});
+      translate_definition(statement, schema, {}, sql, tree.get_statement_sql(statement));
     } else if (type == "CopyStmt") {
       const CopyFormat format(statement.get_list("options"));
       plan_statement(statement, schema, {});
@@ -65,7 +65,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   try {
     if (type.id <= SqlTypeId::kInterval) {
       selector % 2 == 0 ? parse_text_value(type, input, {}) : parse_binary_value(type, input);
-    } else if (selector < 76) {
+    } else if (type.id == SqlTypeId::kVoid) {
       read_copy_data(selector % 2 == 0, input);
     } else {
       translate_sql(input);

@@ -44,7 +44,8 @@ NameScope TriggerPlanner::declare_rows(const Rows& rows) const {
   for (const ExpressionList* values : {&rows.new_values, &rows.old_values}) {
     NamedValues fields;
     for (const std::uint16_t index : table_->visible_columns) {
-      const auto& [name, type] = table_->columns[index];
+      const std::string& name = table_->columns[index].name;
+      const SqlType& type = table_->columns[index].type;
       fields.push_back({name, values->empty() ? make_literal({}, type) : (*values)[index]});
     }
     scope.add_relation(values == &rows.new_values ? "new" : "old", std::move(fields));
@@ -71,19 +72,46 @@ ExpressionPointer TriggerPlanner::translate_condition(const Trigger& trigger, co
                                   CastContext::kImplicit, "argument of WHEN");
 }
 
+void TriggerPlanner::update_guards(TriggerStep::Kind kind, const std::string& text,
+                                   NameScope& scope, ExpressionList& guards) {
+  if (kind == TriggerStep::Kind::kEndIf) {
+    return guards.pop_back();
+  }
+  if (kind == TriggerStep::Kind::kElse) {
+    guards.back() =
+        make_operator(Opcode::kIsDistinct, kBool, {guards.back(), make_literal(true, kBool)});
+    return;
+  }
+  guards.push_back(translator_.convert_type(translator_.translate_stored_text(text, scope), kBool,
+                                            CastContext::kVariable, "argument of IF"));
+  if (guards.back()->is_volatile) {
+    throw_unsupported("a volatile condition in a BEFORE trigger that assigns fields");
+  }
+}
+
 void TriggerPlanner::assign_fields(TriggerEvent event, Rows& rows) {
   for (const Trigger& trigger : triggers_) {
     if (!trigger.assignments || !is_fired(trigger, event)) {
       continue;
     }
-    const ExpressionPointer condition = translate_condition(trigger, rows);
-    for (const auto& [index, text] : *trigger.assignments) {
+    // For the trigger and each open IF, whether its current branch runs. Null stands for true.
+    ExpressionList guards = {trigger.statement["whenClause"] ? translate_condition(trigger, rows)
+                                                             : nullptr};
+    for (const auto& [kind, text, index] : *trigger.assignments) {
       NameScope scope = declare_rows(rows);
-      const auto& [name, type] = table_->columns[index];
-      ExpressionPointer value = translator_.convert_type(
-          translator_.translate_stored_text(text, scope), type, CastContext::kVariable, name);
-      if (trigger.statement["whenClause"]) {
-        value = make_operator(Opcode::kIfElse, type, {condition, value, rows.new_values[index]});
+      scope.add_scalar_alias(
+          "tg_op", make_literal(event == TriggerEvent::kInsert ? "INSERT" : "UPDATE", kText));
+      if (kind != TriggerStep::Kind::kAssign) {
+        update_guards(kind, text, scope, guards);
+        continue;
+      }
+      const SqlColumn& column = table_->columns[index];
+      ExpressionPointer value =
+          translator_.convert_type(translator_.translate_stored_text(text, scope), column.type,
+                                   CastContext::kVariable, column.name);
+      for (auto guard = guards.rbegin(); guard != guards.rend() && *guard; ++guard) {
+        value =
+            make_operator(Opcode::kIfElse, column.type, {*guard, value, rows.new_values[index]});
       }
       // Each column is evaluated by itself.
       for (const ExpressionPointer& other : rows.new_values) {
@@ -145,7 +173,8 @@ TriggerPlanner::Rows TriggerPlanner::return_rows(TriggerEvent event,
       const std::size_t row_index = scope_.allocate_entries(1);
       builder.add_result(builder.result.target.reference_column(index), row_index);
       (is_old ? rows.old_values : rows.new_values)
-          .push_back(make_column(kVariableSource, row_index, table_->columns[index].type));
+          .push_back(validate_stored_value(
+              make_column(kVariableSource, row_index, table_->columns[index].type)));
     }
   }
   return rows;
@@ -159,11 +188,11 @@ void TriggerPlanner::add_calls(TableOperationBuilder& builder, Query& query) {
                                              : std::pair(kDelete, "DELETE");
   std::optional<Rows> rows;
   for (const Trigger& trigger : triggers_) {
-    if (!trigger.assignments && !builder.conflict_assignments.empty() &&
+    if (trigger.is_called && !builder.conflict_assignments.empty() &&
         (is_fired(trigger, kInsert) || is_fired(trigger, kUpdate))) {
       throw_unsupported("ON CONFLICT DO UPDATE with a trigger that does more than assign fields");
     }
-    if (trigger.assignments || !is_fired(trigger, event)) {
+    if (!trigger.is_called || !is_fired(trigger, event)) {
       continue;
     }
     rows = rows ? rows : return_rows(event, builder);

@@ -29,6 +29,8 @@ class TriggerPlanner {
   [[nodiscard]] NameScope declare_rows(const Rows& rows) const;
   ExpressionPointer translate_condition(const Trigger& trigger, const Rows& rows);
   // Changes `rows.new_values`.
+  void update_guards(TriggerStep::Kind kind, const std::string& text, NameScope& scope,
+                     ExpressionList& guards);
   void assign_fields(TriggerEvent event, Rows& rows);
   Rows return_rows(TriggerEvent event, TableOperationBuilder& builder);
 

@@ -23,6 +23,13 @@ std::vector<std::string> get_target_names(const std::vector<ParseNode>& targets)
   return names;
 }
 
+// Each column is evaluated by itself, so it would get another value.
+void reject_volatile_generation(const SqlExpression& value) {
+  if (value.is_volatile) {
+    throw_unsupported("a generated column that uses a volatile value of another column");
+  }
+}
+
 bool is_default(const ParseNode& node) { return node.get_type() == "SetToDefault"; }
 
 void check_value_count(std::size_t count, std::size_t expected_count) {
@@ -47,9 +54,32 @@ ParseNode get_assigned_value(const ParseNode& node) {
   return items[node.get_integer("colno") - 1];
 }
 
+bool changes_columns(const TableOperationBuilder& update,
+                     const std::vector<std::uint16_t>& columns) {
+  return std::ranges::find_first_of(columns, update.assignments, {}, {},
+                                    &ColumnAssignment::column_index) != columns.end();
+}
+
+// Returns the columns in the conditions of all partial indexes.
+std::vector<std::uint16_t> list_predicate_columns(const SqlTable& table) {
+  std::vector<std::uint16_t> columns;
+  for (const IndexSchema& index : table.get_schema().indexes) {
+    for (const ExpressionNode& node : index.predicate.get_nodes()) {
+      if (node.opcode == Opcode::kColumn) {
+        columns.push_back(table.resolve_column(node.value.get_string()));
+      }
+    }
+  }
+  return columns;
+}
+
 void choose_conflict_targets(const ParseNode& target, TableOperationBuilder& builder) {
   target.allow_fields({"indexElems", "conname"});
   const SqlTable& table = *builder.result.target.table;
+  if (!target && std::ranges::count(table.additions, TableAddition::Kind::kPartialKey,
+                                    &TableAddition::kind) > 0) {
+    throw_unsupported("ON CONFLICT without columns on a table with a partial unique index");
+  }
   const std::vector<std::string> names = get_target_names(target.get_list("indexElems"));
   const std::vector<std::uint16_t> columns = table.resolve_columns(names);
   const auto is_target = [&](const std::string& name, const std::vector<std::uint16_t>& key) {
@@ -112,14 +142,16 @@ void QueryPlanner::plan_insert(const ParseNode& statement) {
 void QueryPlanner::plan_copy_from(const ParseNode& statement) {
   TableOperationBuilder builder = start_insertion(statement["relation"]);
   const SqlTable& table = *builder.result.target.table;
-  const std::vector<std::uint16_t> columns = table.resolve_columns(statement.get_names("attlist"));
+  const std::vector<std::uint16_t> columns =
+      table.resolve_copied_columns(statement.get_names("attlist"));
   overrides_identity_ = true;
   ExpressionList values;
   std::vector<SqlType>& types = state_.context.parameter_types;
   types.clear();
   for (const std::uint16_t column_index : columns) {
     const SqlType type = table.columns[column_index].type;
-    types.push_back(type.get_category() == TypeCategory::kString ? SqlTypeId::kText : type.id);
+    types.push_back(type.get_category() == TypeCategory::kString ? SqlTypeId::kText
+                                                                 : SqlType(type.id, type.is_array));
     if (type.is_integer() && has_sequence(table.get_schema().columns[column_index])) {
       state_.plan.copied_sequences.push_back({table.columns[column_index].name, values.size()});
     }
@@ -213,6 +245,12 @@ void QueryPlanner::add_inserted_row(const SqlTable& table,
     row[index] = row[index] ? row[index] : defaults_[index];
   }
   triggers_.change_inserted_row(row);
+  for (const std::uint16_t index : table.visible_columns) {
+    if (!table.columns[index].generation_text.empty()) {
+      row[index] = translate_generated_value(table, index, row);
+      reject_volatile_generation(*row[index]);
+    }
+  }
 }
 
 void QueryPlanner::translate_conflict_clause(const ParseNode& clause,
@@ -314,11 +352,6 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
       throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", name);
     }
     check_expiry_assignment(table, column_index);
-    for (const UniqueKey& key : table.definition->unique_keys) {
-      if (std::ranges::count(key.columns, column_index) > 0) {
-        unique_columns.insert(key.columns.begin(), key.columns.end());
-      }
-    }
     const ParseNode node = get_assigned_value(targets[assignments.size()]["val"]);
     if (!is_default(node)) {
       check_generated_column(table, column_index);
@@ -332,9 +365,19 @@ std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
                            : translator_.convert_for_column(translator_.translate_node(node),
                                                             table.columns[column_index])});
   }
+  triggers_.change_assignments(builder.result.target, assignments);
+  if (!targets.empty()) {
+    assign_generated_columns(builder.result.target, assignments);
+  }
+  for (const auto& [column_index, value] : assignments) {
+    for (const UniqueKey& key : table.definition->unique_keys) {
+      if (std::ranges::count(key.columns, column_index) > 0) {
+        unique_columns.insert(key.columns.begin(), key.columns.end());
+      }
+    }
+  }
   builder.result.updated_unique_columns.assign(unique_columns.begin(), unique_columns.end());
   builder.result.adds_unique_entries |= !unique_columns.empty();
-  triggers_.change_assignments(builder.result.target, assignments);
   return assignments;
 }
 
@@ -358,22 +401,63 @@ void QueryPlanner::translate_returning(const ParseNode& statement) {
 }
 
 void QueryPlanner::check_generated_column(const SqlTable& table, std::uint16_t column_index) const {
-  if (const ColumnSchema& column = table.get_schema().columns[column_index];
-      !overrides_identity_ && !column.annotation.empty() && is_always_generated(column)) {
-    throw SqlError(sqlstate::kGeneratedAlways,
-                   "column \"{}\" is an identity column defined as GENERATED ALWAYS", column.name);
+  const SqlColumn& column = table.columns[column_index];
+  if ((!overrides_identity_ || !column.generation_text.empty()) &&
+      table.is_always_generated(column_index)) {
+    throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" is defined as GENERATED ALWAYS",
+                   column.name);
+  }
+}
+
+// `row` has a value for each column of `table`.
+ExpressionPointer QueryPlanner::translate_generated_value(const SqlTable& table,
+                                                          std::uint16_t column_index,
+                                                          const ExpressionList& row) {
+  NamedValues columns;
+  for (const std::uint16_t index : table.visible_columns) {
+    columns.push_back({table.columns[index].name, row[index]});
+  }
+  NameScope scope;
+  scope.add_relation(table.get_real_name(), std::move(columns));
+  const SqlColumn& column = table.columns[column_index];
+  return translator_.convert_for_column(
+      translator_.translate_stored_text(column.generation_text, scope), column);
+}
+
+void QueryPlanner::assign_generated_columns(const TableReference& target,
+                                            std::vector<ColumnAssignment>& assignments) {
+  const SqlTable& table = *target.table;
+  ExpressionList old_row;
+  for (const std::uint16_t column_index : table.visible_columns) {
+    if (table.columns[column_index].generation_text.empty()) {
+      continue;
+    }
+    while (old_row.size() < table.columns.size()) {
+      old_row.push_back(target.reference_value(old_row.size()));
+    }
+    std::erase_if(assignments,
+                  [&](const auto& other) { return other.column_index == column_index; });
+    ExpressionList row = old_row;
+    for (const auto& [index, value] : assignments) {
+      row[index] = value;
+    }
+    ExpressionPointer value = translate_generated_value(table, column_index, row);
+    if (assignments.empty() ||
+        !is_same_expression(*value, *translate_generated_value(table, column_index, old_row))) {
+      reject_volatile_generation(*value);
+      assignments.push_back({column_index, std::move(value)});
+    }
   }
 }
 
 void QueryPlanner::add_foreign_key_triggers(TableOperationBuilder& builder) {
   const TableReference& target = builder.result.target;
   const bool is_delete = query_.kind == StatementKind::kDelete;
-  for (const auto& [routine, columns, array_routine] :
+  for (const auto& [routine, columns, array_routine, is_partial_key] :
        is_delete ? list_delete_triggers(*target.table, state_.schema)
                  : list_insert_triggers(*target.table, state_.schema)) {
-    if (query_.kind == StatementKind::kUpdate &&
-        std::ranges::find_first_of(columns, builder.assignments, {}, {},
-                                   &ColumnAssignment::column_index) == columns.end()) {
+    if (query_.kind == StatementKind::kUpdate && !changes_columns(builder, columns) &&
+        !(is_partial_key && changes_columns(builder, list_predicate_columns(*target.table)))) {
       continue;
     }
     ExpressionList arguments;
@@ -407,6 +491,9 @@ void QueryPlanner::add_gateway_checks(TableOperationBuilder& builder) {
       columns.push_back({target.table->columns[index].name, is_proposed_row
                                                                 ? builder.reference_variable(index)
                                                                 : target.reference_value(index)});
+    }
+    if (!check.value_column.empty()) {
+      columns = {{"value", find_named_value(columns, check.value_column)}};
     }
     NameScope scope;
     scope.add_relation(target.table->get_real_name(), std::move(columns));

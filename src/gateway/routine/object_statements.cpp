@@ -2,7 +2,9 @@
 
 #include <absl/strings/ascii.h>
 
+#include "gateway/catalog/table_definition.h"
 #include "gateway/catalog/triggers.h"
+#include "gateway/planner/from_clause.h"
 #include "gateway/planner/planning_state.h"
 #include "gateway/routine/prepared_query.h"
 #include "gateway/routine/token_reader.h"
@@ -77,7 +79,7 @@ void check_replacement(const Routine& routine, const Routine& existing) {
 
 SqlObjectChange translate_routine_creation(const std::shared_ptr<const ParseTree>& tree,
                                            const SchemaCache& schema, const FormatContext& time,
-                                           const std::function<void()>& yield) {
+                                           const std::function<void()>& yield, bool checks_body) {
   const RoutinePointer routine = translate_routine(tree, schema);
   SqlObjectChange change{routine->get_object_name(), "", std::string(tree->get_sql())};
   if (const auto object = schema.get_objects().find(change.name);
@@ -91,17 +93,65 @@ SqlObjectChange translate_routine_creation(const std::shared_ptr<const ParseTree
     }
     change.expected_definition = object->second;
   }
-  check_routine(routine, schema, time, yield);
+  if (checks_body) {
+    check_routine(routine, schema, time, yield);
+  }
   return change;
 }
 
 SqlObjectChange translate_type_creation(const ParseTree& tree, const SchemaCache& schema) {
-  const std::string name = to_string(translate_type_definition(tree.get_statements()[0], schema));
+  const ParseNode statement = tree.get_statements()[0];
+  const SqlType type = translate_type_definition(statement, schema);
+  const std::string name = statement["domainname"]
+                               ? get_unqualified_name(statement.get_names("domainname"))
+                               : to_string(type);
   if (schema.get_objects().contains(get_type_object_name(name)) ||
       schema.get_tables().contains(name)) {
     throw SqlError(sqlstate::kDuplicateObject, "type \"{}\" already exists", name);
   }
   return {get_type_object_name(name), "", std::string(tree.get_sql())};
+}
+
+SqlObjectChange translate_view_creation(const ParseTree& tree, const SchemaCache& schema,
+                                        const FormatContext& time) {
+  const ParseNode statement = tree.get_statements()[0];
+  statement.allow_fields({"view", "aliases", "query", "replace", "withCheckOption"});
+  if (statement.get_text("withCheckOption") != "NO_CHECK_OPTION") {
+    throw_unsupported("WITH CHECK OPTION");
+  }
+  const std::string name = get_relation_name(statement["view"]);
+  const std::string* existing = schema.find_view(name);
+  if (schema.get_tables().contains(name) || (existing != nullptr && !statement["replace"])) {
+    throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+  }
+  TranslationContext context{time};
+  Plan plan;
+  const auto view_plan =
+      PlanningState(schema, context, AccessPolicy::kAny, plan).plan_view(statement["query"]);
+  std::vector<OutputColumn> columns = view_plan->get_main_query().output.columns;
+  rename_columns(statement.get_names("aliases"), name, columns);
+  for (const OutputColumn& column : columns) {
+    if (std::ranges::count(columns, column.name, &OutputColumn::name) > 1) {
+      throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
+                     column.name);
+    }
+  }
+  return {get_view_object_name(name), existing != nullptr ? *existing : "",
+          std::string(tree.get_sql())};
+}
+
+std::set<std::string> translate_view_removal(const ParseNode& statement,
+                                             const SchemaCache& schema) {
+  std::set<std::string> names;
+  for (const ParseNode& object : statement.get_list("objects")) {
+    const std::string name = get_unqualified_name(object.get_names("items"));
+    if (schema.get_objects().contains(get_view_object_name(name))) {
+      names.insert(get_view_object_name(name));
+    } else if (!statement["missing_ok"]) {
+      throw SqlError(sqlstate::kUndefinedTable, "view \"{}\" does not exist", name);
+    }
+  }
+  return names;
 }
 
 // `object` is an ObjectWithArgs. Returns its name in the catalog, which may not exist.
@@ -194,19 +244,23 @@ bool is_object_definition(const ParseNode& statement) {
       statement.get_type() == "DropStmt" ? statement.get_text("removeType") : statement.get_type();
   return kind == "CreateFunctionStmt" || kind == "CompositeTypeStmt" || kind == "OBJECT_FUNCTION" ||
          kind == "OBJECT_PROCEDURE" || kind == "OBJECT_ROUTINE" || kind == "OBJECT_TYPE" ||
-         kind == "CreateEnumStmt" || kind == "CreateTrigStmt" || kind == "OBJECT_TRIGGER";
+         kind == "CreateEnumStmt" || kind == "CreateTrigStmt" || kind == "OBJECT_TRIGGER" ||
+         kind == "ViewStmt" || kind == "OBJECT_VIEW" || kind == "CreateDomainStmt" ||
+         kind == "OBJECT_DOMAIN";
 }
 
 Definition translate_object_definition(const std::shared_ptr<const ParseTree>& tree,
                                        const ParseNode& statement, const SchemaCache& schema,
                                        const FormatContext& time,
-                                       const std::function<void()>& yield) {
+                                       const std::function<void()>& yield, bool checks_body) {
   if (statement.get_type() == "DropStmt") {
     const std::string_view kind = statement.get_text("removeType").substr(std::strlen("OBJECT_"));
     ChangeSqlObjects change;
-    for (const std::string& name : kind == "TRIGGER"
-                                       ? translate_trigger_removal(statement, schema)
-                                       : translate_object_removal(statement, kind, schema)) {
+    for (const std::string& name :
+         kind == "TRIGGER" ? translate_trigger_removal(statement, schema)
+         : kind == "VIEW"
+             ? translate_view_removal(statement, schema)
+             : translate_object_removal(statement, kind == "DOMAIN" ? "TYPE" : kind, schema)) {
       change.changes.push_back({name, schema.get_objects().at(name), ""});
     }
     return {fmt::format("DROP {}", kind), false,
@@ -215,7 +269,7 @@ Definition translate_object_definition(const std::shared_ptr<const ParseTree>& t
   if (tree->get_statements().size() > 1) {
     const auto single_tree = parse_embedded_sql(std::string(tree->get_statement_sql(statement)));
     return translate_object_definition(single_tree, single_tree->get_statements()[0], schema, time,
-                                       yield);
+                                       yield, checks_body);
   }
   if (tree->get_sql().size() > kMaxDefinitionSize) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
@@ -224,7 +278,14 @@ Definition translate_object_definition(const std::shared_ptr<const ParseTree>& t
   }
   if (statement.get_type() == "CreateFunctionStmt") {
     return {statement["is_procedure"] ? "CREATE PROCEDURE" : "CREATE FUNCTION", false,
-            ChangeSqlObjects{{translate_routine_creation(tree, schema, time, yield)}}};
+            ChangeSqlObjects{{translate_routine_creation(tree, schema, time, yield, checks_body)}}};
+  }
+  if (statement.get_type() == "ViewStmt") {
+    return {"CREATE VIEW", false, ChangeSqlObjects{{translate_view_creation(*tree, schema, time)}}};
+  }
+  if (statement.get_type() == "CreateDomainStmt") {
+    check_domain(tree, schema, time);
+    return {"CREATE DOMAIN", false, ChangeSqlObjects{{translate_type_creation(*tree, schema)}}};
   }
   const bool is_trigger = statement.get_type() == "CreateTrigStmt";
   return {is_trigger ? "CREATE TRIGGER" : "CREATE TYPE", false,

@@ -12,6 +12,6 @@ bool is_object_definition(const ParseNode& statement);
 Definition translate_object_definition(const std::shared_ptr<const ParseTree>& tree,
                                        const ParseNode& statement, const SchemaCache& schema,
                                        const FormatContext& time,
-                                       const std::function<void()>& yield);
+                                       const std::function<void()>& yield, bool checks_body = true);
 
 }  // namespace tessdb::gateway

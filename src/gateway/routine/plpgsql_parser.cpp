@@ -94,7 +94,10 @@ void PlpgsqlParser::parse_statement(StatementList& output) {
   if (reader_.is_at_any({"execute", "open", "fetch", "move", "close", "commit", "rollback"})) {
     throw_unsupported(absl::AsciiStrToUpper(reader_.read_token()) + " in a function");
   }
-  if (!reader_.consume_token("null")) {
+  // No lock makes a statement wait for long, so this setting has no effect.
+  if (reader_.is_at("set") && second == "local" && reader_.peek_token(2) == "lock_timeout") {
+    reader_.read_text_until({";"});
+  } else if (!reader_.consume_token("null")) {
     parse_sql(output);
   }
 }
@@ -142,8 +145,16 @@ void PlpgsqlParser::parse_declaration(const std::string& label_name,
     reader_.expect_token("for");
     return builder_.declare_name(label_name, variable.name, parse_target().slot);
   }
+  if (reader_.is_at("cursor") && reader_.peek_token(1) == "for") {
+    reader_.read_token();
+    reader_.read_token();
+    const Slot slot = builder_.add_variable({.name = variable.name, .type = SqlTypeId::kText});
+    cursors_[slot] = {reader_.read_text_until({";"}), builder_.get_scope()};
+    output.push_back(builder_.make_assignment({slot}, quote_sql_string(variable.name)));
+    return builder_.declare_name(label_name, variable.name, slot);
+  }
   if (reader_.is_at_any({"cursor", "scroll", "no"})) {
-    throw_unsupported("a cursor in a function");
+    throw_unsupported("a cursor with SCROLL or with parameters");
   }
   variable.is_constant = reader_.consume_token("constant");
   variable.type = parse_type();
@@ -275,6 +286,8 @@ void PlpgsqlParser::parse_loop(const std::string& label_name, StatementList& out
   } else if (reader_.is_at("for") && reader_.find_terminator({"..", "loop"}) == "..") {
     reader_.expect_token("for");
     parse_integer_range(label_name, reader_.read_name(), loop, output);
+  } else if (const auto cursor = find_loop_cursor()) {
+    loop = parse_cursor_range(label_name, *cursor);
   } else {
     const bool is_array = reader_.consume_token("foreach");
     if (!is_array) {
@@ -312,6 +325,31 @@ void PlpgsqlParser::parse_loop(const std::string& label_name, StatementList& out
   reader_.expect_token("loop");
   close_label();
   output.push_back(std::move(loop));
+}
+
+std::optional<PlpgsqlParser::Cursor> PlpgsqlParser::find_loop_cursor() const {
+  const std::optional<Slot> slot =
+      reader_.is_at("for") && reader_.peek_token(2) == "in" && reader_.peek_token(4) == "loop"
+          ? body_.names.find_slot(builder_.get_scope(), "", reader_.peek_token(3))
+          : std::nullopt;
+  return slot && cursors_.contains(*slot) ? std::optional(cursors_.at(*slot)) : std::nullopt;
+}
+
+// The loop declares its own record.
+RoutineStatement PlpgsqlParser::parse_cursor_range(const std::string& label_name,
+                                                   const Cursor& cursor) {
+  reader_.expect_token("for");
+  const std::string name = reader_.read_name();
+  reader_.expect_token("in");
+  reader_.read_token();
+  const Slot record =
+      builder_.add_variable({.name = name, .type = SqlTypeId::kRecord, .has_dynamic_type = true});
+  RoutineStatement loop = builder_.make_query(RoutineQuery::Kind::kAllRows, cursor.sql, {{record}});
+  loop.query.scope = cursor.scope;
+  loop.kind = Kind::kForEach;
+  loop.sets_found = loop.resets_targets = true;
+  builder_.declare_name(label_name, name, record);
+  return loop;
 }
 
 // The loop has a counter of its own, because its body may assign the variable.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "gateway/routine/body_builder.h"
 #include "gateway/routine/token_reader.h"
 
@@ -23,6 +25,12 @@ class PlpgsqlParser {
     bool is_loop = false;
   };
 
+  // Only a FOR loop can use it.
+  struct Cursor {
+    std::string sql;
+    VariableNames::Scope scope = 0;
+  };
+
   // plpgsql_parser.cpp. Each function appends to `output`.
   StatementList parse_statements(TokenReader::Tokens terminators);
   void parse_statement(StatementList& output);
@@ -35,6 +43,8 @@ class PlpgsqlParser {
   void parse_if(StatementList& output);
   void parse_case(StatementList& output);
   void parse_loop(const std::string& label_name, StatementList& output);
+  [[nodiscard]] std::optional<Cursor> find_loop_cursor() const;
+  RoutineStatement parse_cursor_range(const std::string& label_name, const Cursor& cursor);
   void parse_integer_range(const std::string& label_name, std::string variable_name,
                            RoutineStatement& loop, StatementList& output);
   void parse_jump(StatementList& output);
@@ -65,6 +75,7 @@ class PlpgsqlParser {
   const Label function_label_ = 1;
   Label last_label_ = function_label_;
   std::vector<OpenLabel> open_labels_;
+  std::map<Slot, Cursor> cursors_;
   std::optional<Slot> error_slot_;  // Within a handler.
   std::size_t depth_ = 0;
 };

@@ -197,6 +197,12 @@ void PlpgsqlParser::parse_raise(StatementList& output) {
        has_option = reader_.consume_token(",")) {
     const std::string name = reader_.read_name();
     const std::size_t index = std::ranges::find(kOptionNames, name) - kOptionNames.begin();
+    // An error has no field for the name of an object.
+    if (name == "constraint" || name == "table" || name == "column" || name == "schema") {
+      reader_.read_token();
+      reader_.read_text_until({",", ";"});
+      continue;
+    }
     if (index == kErrorFieldCount) {
       throw_unsupported("the RAISE option " + absl::AsciiStrToUpper(name));
     }

@@ -195,7 +195,7 @@ bool ProgramBuilder::exclude_errors(const ExpressionPointer& call, const Express
   }
   using enum SqlFunction;
   if (call->function == kMultiplyInterval || call->function == kAddIntervals) {
-    // The gateway cannot compute a fraction of a day.
+    // Only an interval of a fixed length is known to stay in range.
     const ExpressionPointer microseconds = expand_interval(call, false);
     return microseconds && is_cluster_value(*microseconds) && store_value(microseconds, guard);
   }

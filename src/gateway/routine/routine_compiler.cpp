@@ -30,7 +30,7 @@ bool is_never_null(const ExpressionPointer& value) {
 bool is_expression_list(const Plan& plan) {
   const Query& query = plan.get_main_query();
   return plan.queries.size() == 1 && query.sources.empty() && !query.write &&
-         query.filter.empty() && !query.output.is_grouped && !query.output.offset &&
+         query.filter.empty() && !query.output.combines_rows() && !query.output.offset &&
          (!query.output.limit || find_integer(query.output.limit) > 0);
 }
 

@@ -63,6 +63,12 @@ SymbolicRows StatementCompiler::compile_query(const Query& query, const Expressi
   if (!output.distinct_keys.empty()) {
     throw NotCompilable{"it has DISTINCT ON"};
   }
+  if (!output.windows.empty()) {
+    throw NotCompilable{"it has a window function"};
+  }
+  if (std::ranges::any_of(query.sources, &Source::is_hashed)) {
+    throw NotCompilable{"it has a join without a key"};
+  }
   const auto speculation = begin_speculation(
       compilation_, output.offset || (output.limit && find_integer(output.limit) <= 0));
   SymbolicRows rows = {{guard, ExpressionList(query.row_width, make_literal({}, kUnknown))}};
@@ -266,6 +272,9 @@ SymbolicRows StatementCompiler::compile_call(const SqlExpression& call, const Ex
                                              const ExpressionPointer& guard) {
   using Kind = RowFunction::Kind;
   const RowFunction& function = *call.row_function;
+  if (function.set_operation != RowFunction::SetOperation::kUnion) {
+    throw NotCompilable{"it has EXCEPT or INTERSECT"};
+  }
   if (function.kind == Kind::kUnnest) {
     if (call.operands.size() > 1) {
       throw NotCompilable{"it uses unnest with several arrays"};

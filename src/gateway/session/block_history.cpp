@@ -24,7 +24,8 @@ void BlockHistory::begin_attempt(std::shared_ptr<const Plan> plan) {
   repeated_index_.reset();
   unused_allocations_.clear();
   attempt_byte_count_ = 0;
-  if (entries_.size() == kMaxHistoryEntryCount || plan->byte_count > kMaxRetainedPlanBytes) {
+  if (!is_complete_ || entries_.size() == kMaxHistoryEntryCount ||
+      plan->byte_count > kMaxRetainedPlanBytes) {
     invalidate();
   }
   if (is_complete_) {
@@ -110,8 +111,8 @@ void BlockHistory::invalidate() {
 }
 
 bool BlockHistory::is_worth_repeating() const {
-  return std::ranges::any_of(entries_, can_hide_reads) ||
-         (!entries_.empty() && attempt_ && can_hide_reads(*attempt_));
+  return is_complete_ && (std::ranges::any_of(entries_, can_hide_reads) ||
+                          (!entries_.empty() && attempt_ && can_hide_reads(*attempt_)));
 }
 
 void BlockHistory::add_bytes(std::size_t byte_count) {

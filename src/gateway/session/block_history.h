@@ -45,6 +45,8 @@ class BlockHistory {
   [[nodiscard]] bool finish_repetition(std::uint64_t row_count);
   // Call it when the block does something that a repetition would omit.
   void invalidate();
+  // Likewise from within a statement, which may be a repetition that uses the entries.
+  void invalidate_later() { is_complete_ = false; }
 
   // Returns true if the history is complete, and a statement may not have revealed all its reads.
   [[nodiscard]] bool is_worth_repeating() const;

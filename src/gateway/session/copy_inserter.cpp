@@ -1,7 +1,5 @@
 #include "gateway/session/copy_inserter.h"
 
-#include "engine/program/sequences.h"
-
 namespace tessdb::gateway {
 namespace {
 
@@ -56,21 +54,10 @@ std::size_t CopyInserter::read_batch() {
   return byte_count;
 }
 
-// The rows may commit after a cluster recovery, so the advance must be durable first.
 void CopyInserter::advance_sequences(const ExecutionContext& context) {
   for (std::size_t index = 0; index < max_values_.size(); ++index) {
-    const Program advance = build_sequence_advance(plan_.tables[0]->get_real_name(),
-                                                   plan_.copied_sequences[index].column);
-    const auto result = context.task.wait_for_callback<TransactionResult>([&](auto callback) {
-      context.cluster.client.execute_async(advance, {max_values_[index]},
-                                           {.waits_for_durability = true}, std::move(callback));
-    });
-    if (result.get_code() == ErrorCode::kOutcomeUnknown) {
-      throw SqlError(sqlstate::kCannotConnectNow,
-                     "cannot advance the sequence of column \"{}\": {}",
-                     plan_.copied_sequences[index].column, result.get_status().get_message());
-    }
-    throw_if_error(result.get_status());
+    context.cluster.advance_sequence(context.task, plan_.tables[0]->get_real_name(),
+                                     plan_.copied_sequences[index].column, max_values_[index]);
   }
 }
 

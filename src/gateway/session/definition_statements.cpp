@@ -5,6 +5,7 @@
 #include "common/backoff.h"
 #include "gateway/catalog/foreign_keys.h"
 #include "gateway/catalog/schema_statements.h"
+#include "gateway/catalog/table_additions.h"
 #include "gateway/catalog/triggers.h"
 #include "gateway/executor/schema_change.h"
 #include "gateway/routine/object_statements.h"
@@ -61,6 +62,25 @@ bool SqlSession::undo_name_collision(const CatalogChange& change) {
   return undo && submit_change(*undo, cluster_, task_).is_ok();
 }
 
+// DROP TABLE and DROP INDEX leave their triggers and additions in the catalog.
+bool SqlSession::remove_orphaned_objects(const CatalogChange& change) {
+  const auto* creation = std::get_if<CreateTable>(&change);
+  if (creation != nullptr ? cluster_.schema.get_tables().contains(creation->schema.name)
+                          : !std::holds_alternative<CreateIndex>(change)) {
+    return false;
+  }
+  ChangeSqlObjects removal = remove_orphaned_triggers(cluster_.schema);
+  remove_orphaned_additions(cluster_.schema, removal);
+  if (removal.changes.empty()) {
+    return false;
+  }
+  if (const TransactionResult result = submit_change(removal, cluster_, task_);
+      result.get_code() != ErrorCode::kConflict) {
+    throw_if_error(result.get_status());
+  }
+  return true;
+}
+
 std::string SqlSession::execute_definition(const Invocation& invocation) {
   for (std::uint32_t attempt = 0;; ++attempt) {
     if (std::optional<std::string> command_tag = try_definition(invocation, attempt)) {
@@ -78,10 +98,13 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
   const SqlStatement& statement = invocation.statement;
   Definition definition =
       is_object_definition(statement.node)
-          ? translate_object_definition(statement.tree, statement.node, cluster_.schema,
-                                        get_format_context(), [this] { task_.yield_if_due(); })
+          ? translate_object_definition(
+                statement.tree, statement.node, cluster_.schema, get_format_context(),
+                [this] { task_.yield_if_due(); },
+                settings_.is_enabled(Setting::kCheckFunctionBodies))
           : translate_definition(statement.node, cluster_.schema, get_format_context(),
-                                 statement.tree->get_sql());
+                                 statement.tree->get_sql(),
+                                 statement.tree->get_statement_sql(statement.node));
   const bool is_alone =
       invocation.ends_transaction && get_transaction().is_empty() &&
       (!is_object_definition(statement.node) || statement.tree->get_statements().size() == 1);
@@ -93,17 +116,12 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
   if (const std::optional<Epoch> epoch = get_transaction().commit_and_restart()) {
     record_commit(*epoch);
   }
-  // DROP TABLE leaves the triggers of its table in the catalog.
-  if (const auto* creation =
-          definition.change ? std::get_if<CreateTable>(&*definition.change) : nullptr) {
-    if (const ChangeSqlObjects removal = remove_orphaned_triggers(cluster_.schema);
-        !removal.changes.empty() && !cluster_.schema.get_tables().contains(creation->schema.name)) {
-      if (const TransactionResult result = submit_change(removal, cluster_, task_);
-          result.get_code() != ErrorCode::kConflict) {
-        throw_if_error(result.get_status());
-      }
-      return std::nullopt;
-    }
+  if (definition.change && remove_orphaned_objects(*definition.change)) {
+    return std::nullopt;
+  }
+  if (!definition.change && definition.addition) {
+    apply_addition(invocation, definition);
+    return definition.command_tag;
   }
   if (!definition.change) {
     return skip_definition(invocation, definition.command_tag);
@@ -134,6 +152,12 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
   }
   if (!failure) {
     if (!adds_index_names(*definition.change) || !undo_name_collision(*definition.change)) {
+      if (definition.addition) {
+        apply_addition(invocation, definition);
+      }
+      if (!definition.warning.empty()) {
+        send_notice(invocation, true, SqlError("01000", "{}", definition.warning));
+      }
       return definition.command_tag;
     }
     task_.sleep_for(std::random_device()() % kMaxNameRetryMilliseconds * 1ms);

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "gateway/session/sql_session.h"
+#include "gateway/types/array_value.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -40,6 +41,42 @@ Value SqlSession::get_last_commit_epoch() const {
   return last_commit_epoch_ ? Value(tessdb::to_string(*last_commit_epoch_)) : Value();
 }
 
+// The running statement keeps its time zone and its access mode, and no handler undoes a setting.
+Value SqlSession::apply_set_config(const std::vector<Value>& arguments) {
+  if (arguments[0].is_null() || arguments[1].is_null()) {
+    throw_unsupported("set_config with NULL");
+  }
+  const Setting setting = SessionSettings::resolve_name(arguments[0].get_string());
+  if (setting == Setting::kReadOnly || setting == Setting::kWaitForDurability ||
+      setting == Setting::kDateStyle) {
+    throw_unsupported(fmt::format("set_config of {}", arguments[0].get_string()), "Use SET.");
+  }
+  history_.invalidate_later();
+  settings_.set_value(setting, std::string(arguments[1].get_string()),
+                      arguments[2].get_view() == ValueView(true)
+                          ? SessionSettings::Scope::kTransaction
+                          : SessionSettings::Scope::kSession);
+  return settings_.get_value(setting);
+}
+
+Value SqlSession::advance_sequence(const std::vector<Value>& arguments) {
+  if (arguments[2].is_null()) {
+    return {};
+  }
+  require_write_access(identity_.role);  // The plan names the privilege that it needs.
+  cluster_.advance_sequence(task_, std::string(arguments[0].get_string()),
+                            std::string(arguments[1].get_string()),
+                            std::max<std::int64_t>(arguments[2].get_int64(), 0));
+  return arguments[3];
+}
+
+// The gateway repeats an autocommit statement after a conflict, so that needs no lock.
+void SqlSession::take_advisory_lock(std::uint64_t key) {
+  if (state_ == State::kInBlock && may_write(identity_.role, identity_.grants)) {
+    get_transaction().take_advisory_lock(key);
+  }
+}
+
 Value SqlSession::call_session_function(SessionFunction function, ValueView argument) {
   switch (function) {
     case SessionFunction::kVersion:
@@ -54,6 +91,12 @@ Value SqlSession::call_session_function(SessionFunction function, ValueView argu
       return settings_.get_value(SessionSettings::resolve_name(argument.get_string()));
     case SessionFunction::kBackendPid:
       return identity_.process_id;
+    case SessionFunction::kIsInRecovery:
+      return false;
+    case SessionFunction::kSetSetting:
+      return apply_set_config(list_elements(argument));
+    case SessionFunction::kAdvanceSequence:
+      return advance_sequence(list_elements(argument));
     case SessionFunction::kSleep:
       task_.sleep_for(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
           std::fmin(std::fmax(argument.get_double(), 0), INT32_MAX))));

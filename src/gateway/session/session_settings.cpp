@@ -39,23 +39,32 @@ constexpr std::string_view kIsolationLevels =
 constexpr SettingInfo kSettings[] = {
     {"application_name", "", kAnyText, true},
     {"bytea_output", "hex", kChoice, false, "|hex|escape|"},
+    {"check_function_bodies", "on", kFlag},
     {"client_encoding", "UTF8", kFixed, true, "|utf8|utf-8|'utf-8'|unicode|sql_ascii|"},
     {"client_min_messages", "notice", kChoice, false, "|notice|warning|error|"},
     {"DateStyle", "ISO, MDY", kFixed, true, "|iso|iso,mdy|iso,dmy|iso,ymd|"},
+    {"default_table_access_method", "heap", kFixed},
+    {"default_tablespace", "", kFixed},
     {"default_transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
     {"default_transaction_read_only", "off", kFlag, true},
     {"extra_float_digits", "1", kChoice, false, "|1|2|3|"},
+    {"idle_in_transaction_session_timeout", "0", kDuration},  // Its locks end after 1 s anyway.
     {"integer_datetimes", "on", kFixed, true},
+    {"IntervalStyle", "postgres", kFixed, true, "|postgres|"},
     {"lock_timeout", "0", kDuration},  // Each wait for a lock ends after its lease anyway.
-    {"search_path", "public", kFixed, false, "|public|$user,public|"},
+    {"max_identifier_length", "63", kFixed},
+    {"row_security", "on", kFlag},  // No table has a policy.
+    {"search_path", "public", kFixed, false, "||public|$user,public|public,pg_catalog|"},
     {"server_encoding", "UTF8", kFixed, true},
     {"server_version", "15.0 (tessdb)", kFixed, true},
     {"server_version_num", "150000", kFixed},
     {"standard_conforming_strings", "on", kFixed, true, "|on|true|"},
     {"statement_timeout", "0", kDuration},
+    {"synchronous_commit", "remote_write", kFixed, false, "|off|remote_write|"},
     {"TimeZone", "UTC", kZoneName, true},
     {"transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
     {"transaction_read_only", "off", kFlag},
+    {"xmloption", "content", kFixed},
     {"tessdb.autocommit_ddl", "off", kFlag},
     {"tessdb.wait_for_durability", "off", kFlag},
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/program/catalog_change.h"
+#include "gateway/catalog/schema_statements.h"
 #include "gateway/executor/plan_executor.h"
 #include "gateway/executor/staged_tables.h"
 #include "gateway/session/block_history.h"
@@ -98,6 +99,7 @@ class SqlSession final : public SessionContext {
   [[nodiscard]] std::uint64_t get_last_savepoint_number() const { return last_savepoint_number_; }
   [[nodiscard]] SessionSettings& get_settings() { return settings_; }
   FormatContext get_format_context() override;
+  void yield_periodically() override { task_.yield_periodically(); }
   Timestamp read_cluster_clock() override { return cluster_.client.get_cluster_time(); }
 
  private:
@@ -148,6 +150,9 @@ class SqlSession final : public SessionContext {
   // session_functions.cpp
   void record_commit(Epoch epoch);
   [[nodiscard]] Value get_last_commit_epoch() const;
+  Value apply_set_config(const std::vector<Value>& arguments);
+  Value advance_sequence(const std::vector<Value>& arguments);
+  void take_advisory_lock(std::uint64_t key) override;
   Value call_session_function(SessionFunction function, ValueView argument) override;
   std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
                                         std::size_t count) override;
@@ -162,7 +167,15 @@ class SqlSession final : public SessionContext {
   std::string execute_grant(const Invocation& invocation);
   void write_audit_record(std::string_view action) const;
 
+  // addition_statements.cpp
+  void run_internal_query(const Invocation& invocation, const std::string& sql, RowSink sink);
+  void validate_rows(const Invocation& invocation, const TableAddition& addition);
+  // After an error, it removes the addition again.
+  void apply_addition(const Invocation& invocation, const Definition& definition);
+
   // definition_statements.cpp
+  // Returns true if it has removed objects that the result of `change` could inherit.
+  bool remove_orphaned_objects(const CatalogChange& change);
   std::string execute_definition(const Invocation& invocation);
   // Returns the command tag, or std::nullopt if a concurrent schema change requires another
   // attempt.

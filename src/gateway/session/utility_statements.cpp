@@ -8,6 +8,7 @@
 #include "gateway/routine/program_execution.h"
 #include "gateway/routine/routine_runner.h"
 #include "gateway/session/sql_session.h"
+#include "gateway/types/datetime.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -19,6 +20,27 @@ bool is_builtin_extension(const ParseNode& statement) {
   constexpr std::array<std::string_view, 3> kNames = {"plpgsql", "pgcrypto", "uuid-ossp"};
   return statement.get_type() == "CreateExtensionStmt" &&
          std::ranges::count(kNames, statement.get_text("extname")) > 0;
+}
+
+// For SET TIME ZONE INTERVAL.
+std::string format_zone_hours(const ParseNode& interval) {
+  const auto microseconds =
+      static_cast<double>(parse_interval(interval.get_constant_text()).microseconds);
+  return fmt::format("{}", microseconds / text::kMicrosecondsPerHour);
+}
+
+// Returns the command tag of OWNER TO or OWNED BY, which pg_dump writes. Objects have no owner.
+std::optional<std::string> match_owner_change(const ParseNode& statement) {
+  if (statement.get_type() == "AlterOwnerStmt") {
+    return fmt::format("ALTER {}", statement.get_text("objectType").substr(std::strlen("OBJECT_")));
+  }
+  if (statement.get_type() != "AlterSeqStmt") {
+    return std::nullopt;
+  }
+  const std::vector<ParseNode> options = statement.get_list("options");
+  return options.size() == 1 && options[0].get_text("defname") == "owned_by"
+             ? std::optional("ALTER SEQUENCE")
+             : std::nullopt;
 }
 
 }  // namespace
@@ -48,6 +70,11 @@ std::string SqlSession::execute_utility(const Invocation& invocation) {
   }
   if (is_builtin_extension(invocation.statement.node)) {
     return "CREATE EXTENSION";
+  }
+  if (const std::optional<std::string> command_tag =
+          match_owner_change(invocation.statement.node)) {
+    require_role(Role::kAdmin);
+    return *command_tag;
   }
   if (invocation.statement.node.get_type() == "CommentStmt") {
     return "COMMENT";  // There is no system catalog that could return it.
@@ -110,7 +137,8 @@ std::string SqlSession::execute_set(const Invocation& invocation) {
   if (kind == "VAR_SET_VALUE") {
     std::vector<std::string> values;
     for (const ParseNode& argument : node.get_list("args")) {
-      values.push_back(argument.get_constant_text());
+      values.push_back(argument.get_type() == "TypeCast" ? format_zone_hours(argument["arg"])
+                                                         : argument.get_constant_text());
     }
     set_setting(SessionSettings::resolve_name(name), fmt::format("{}", fmt::join(values, ", ")),
                 scope);

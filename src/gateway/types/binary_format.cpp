@@ -217,6 +217,12 @@ Value parse_binary_value(SqlType type, ByteView bytes) {
     case SqlTypeId::kTimestamp:
     case SqlTypeId::kTimestampTz:
       return read_timestamp(reader);
+    case SqlTypeId::kTimeOfDay:
+      if (const auto time = reader.read_integer<std::int64_t>();
+          time >= 0 && time <= kMicrosecondsPerDay) {
+        return time;
+      }
+      throw SqlError(sqlstate::kDatetimeFieldOverflow, "time out of range");
     case SqlTypeId::kInterval:
       return Interval{reader.read_integer<std::int64_t>(), reader.read_integer<std::int32_t>(),
                       reader.read_integer<std::int32_t>()}
@@ -255,6 +261,7 @@ void append_binary_value(Buffer& output, SqlType type, ValueView value) {
                                       : append_integer<std::int32_t>(output, value.get_int64());
     case SqlTypeId::kInt8:
     case SqlTypeId::kFloat8:
+    case SqlTypeId::kTimeOfDay:
       return append_integer<std::int64_t>(output, value.get_bits());
     case SqlTypeId::kFloat4:
       return append_integer<std::uint32_t>(

@@ -1,5 +1,7 @@
 #include "gateway/types/datetime.h"
 
+#include <cmath>
+
 #include "common/buffer.h"
 #include "engine/program/conversion.h"
 #include "gateway/sql_error.h"
@@ -42,6 +44,28 @@ Interval Interval::from_parts(__int128 microseconds, __int128 days, __int128 mon
 Interval Interval::multiply_by(std::int64_t factor) const {
   const __int128 wide_factor = factor;
   return from_parts(microseconds * wide_factor, days * wide_factor, months * wide_factor);
+}
+
+Interval Interval::scale_parts(absl::FunctionRef<double(double)> scale) const {
+  constexpr double kSecondsPerDay = 86'400;
+  const auto convert_part = [](double number) {
+    if (!(std::abs(number) < 0x1p63)) {
+      throw SqlError(sqlstate::kDatetimeFieldOverflow, "interval out of range");
+    }
+    return __int128{static_cast<std::int64_t>(number)};
+  };
+  const auto round_fraction = [](double number) { return std::rint(number * 1e6) / 1e6; };
+  const double scaled_months = scale(months);
+  const double scaled_days = scale(days);
+  const double month_days = round_fraction((scaled_months - std::trunc(scaled_months)) * 30);
+  const double seconds =
+      round_fraction((scaled_days - std::trunc(scaled_days) + month_days - std::trunc(month_days)) *
+                     kSecondsPerDay);
+  return from_parts(
+      convert_part(std::rint(scale(static_cast<double>(microseconds)) +
+                             std::fmod(seconds, kSecondsPerDay) * kMicrosecondsPerSecond)),
+      convert_part(scaled_days) + convert_part(month_days) + convert_part(seconds / kSecondsPerDay),
+      convert_part(scaled_months));
 }
 
 Value Interval::encode_value() const {

@@ -3,6 +3,8 @@
 // Dates, timestamps and intervals. A timestamp without time zone, called a local time here, is
 // stored as if its zone were UTC. Infinities stay infinite. Errors throw SqlError.
 
+#include <absl/functional/function_ref.h>
+
 #include "gateway/types/sql_type.h"
 #include "gateway/types/time_zone.h"
 #include "text/time_text.h"
@@ -19,6 +21,9 @@ struct Interval {
   // Both throw 22008 if a part is out of range.
   static Interval from_parts(__int128 microseconds, __int128 days, __int128 months);
   [[nodiscard]] Interval multiply_by(std::int64_t factor) const;
+  // Applies `scale` to each part. As in PostgreSQL, a fraction of a month or a day goes to the next
+  // smaller part.
+  [[nodiscard]] Interval scale_parts(absl::FunctionRef<double(double)> scale) const;
   [[nodiscard]] Value encode_value() const;
 
   std::int64_t microseconds = 0;
@@ -43,6 +48,12 @@ Value parse_datetime(SqlType type, std::string_view text, const FormatContext& c
 std::string format_datetime(SqlType type, ValueView value, absl::TimeZone zone);
 // Accepts a name with a slash, "UTC", "GMT" or "Z". Abbreviations are ambiguous.
 absl::TimeZone parse_zone_name(std::string_view name);
+// A time of day is a number of microseconds from 0 to those of a whole day.
+std::int64_t parse_time_of_day(std::string_view text);
+inline std::int64_t get_time_of_day(__int128 microseconds) {
+  return static_cast<std::int64_t>((microseconds % kMicrosecondsPerDay + kMicrosecondsPerDay) %
+                                   kMicrosecondsPerDay);
+}
 Interval parse_interval(std::string_view text);
 std::string format_interval(Interval interval);
 

@@ -190,6 +190,18 @@ std::string format_interval(Interval interval) {
   return fmt::format("{}", fmt::join(parts, " "));
 }
 
+std::int64_t parse_time_of_day(std::string_view text) {
+  TimeScanner scanner(text);
+  scanner.check_syntax(is_at_time(scanner));
+  const std::int64_t hours = scanner.read_integer(24);
+  scanner.consume_text(":");
+  const std::int64_t microseconds = hours * kMicrosecondsPerHour + scanner.read_minutes();
+  scanner.check_syntax(scanner.is_at_end());
+  scanner.check_range(microseconds <= kMicrosecondsPerDay);
+  throw_if_failed(scanner, SqlTypeId::kTimeOfDay, text);
+  return microseconds;
+}
+
 Interval parse_interval(std::string_view text) {
   TimeScanner scanner(text);
   Interval total;
@@ -197,6 +209,7 @@ Interval parse_interval(std::string_view text) {
   bool has_time = false;
   do {
     const int sign = scanner.consume_sign() < 0 ? -1 : 1;
+    scanner.skip_spaces();
     const bool is_time = is_at_time(scanner);
     Interval term = read_interval_term(scanner, used_units).multiply_by(sign);
     if (has_time) {

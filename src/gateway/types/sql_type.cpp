@@ -35,6 +35,7 @@ constexpr auto kTypes = std::to_array<SqlTypeInfo>({
      ValueType::kTimestamp, Variant::kLocalTimestamp},
     {"timestamptz", "timestamp with time zone", 1184, 1185, 8, Category::kTime,
      ValueType::kTimestamp},
+    {"time", "time without time zone", 1083, 1183, 8, Category::kTimeOfDay, ValueType::kInt64},
     {"uuid", "uuid", 2950, 2951, 16, Category::kUuid, ValueType::kBytes},
     {"json", "json", 114, 199, -1, Category::kJson, ValueType::kText},
     {"jsonb", "jsonb", 3802, 3807, -1, Category::kJson, ValueType::kText},
@@ -92,7 +93,8 @@ bool SqlType::has_same_fields(const SqlType& other) const {
 const SqlTypeInfo& SqlType::get_info() const { return kTypes[static_cast<std::size_t>(id)]; }
 
 ColumnType SqlType::get_column_type() const {
-  return {get_info().value_type, {get_info().variant, precision, scale}};
+  return is_array ? ColumnType{ValueType::kBytes}
+                  : ColumnType{get_info().value_type, {get_info().variant, precision, scale}};
 }
 
 std::int32_t SqlType::get_typmod() const {

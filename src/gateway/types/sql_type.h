@@ -27,7 +27,9 @@ enum class SqlTypeId : std::uint8_t {
   kDate,
   kTimestamp,
   kTimestampTz,
-  // The cluster stores these three as bytes and text. An annotation of the column names the type.
+  // The cluster stores the next five as an integer, bytes and text. An annotation of the column
+  // names the type.
+  kTimeOfDay,  // In microseconds.
   kUuid,
   kJson,
   kJsonb,     // In the form in which PostgreSQL prints it.
@@ -44,6 +46,7 @@ enum class TypeCategory : std::uint8_t {
   kBytes,
   kNetwork,
   kTime,
+  kTimeOfDay,
   kUuid,
   kJson,
   kInterval,
@@ -99,8 +102,11 @@ struct SqlType {
   [[nodiscard]] bool is_float() const {
     return *this == SqlTypeId::kFloat4 || *this == SqlTypeId::kFloat8;
   }
-  // Returns false for the types that only the gateway knows, such as arrays and intervals.
+  // Returns false for the types with which only the gateway computes, such as arrays and intervals.
   [[nodiscard]] bool is_storable() const { return !is_array && id < SqlTypeId::kInterval; }
+  [[nodiscard]] bool is_column_type() const {
+    return is_array ? id < SqlTypeId::kInterval && !precision : id <= SqlTypeId::kInterval;
+  }
   // Returns true if the cluster orders its values as SQL does.
   [[nodiscard]] bool is_comparable() const {
     return is_storable() && get_category() != TypeCategory::kJson;

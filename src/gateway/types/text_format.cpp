@@ -279,6 +279,8 @@ Value parse_text_value(SqlType type, std::string_view text, const FormatContext&
     case SqlTypeId::kTimestamp:
     case SqlTypeId::kTimestampTz:
       return parse_datetime(type, word, context);
+    case SqlTypeId::kTimeOfDay:
+      return parse_time_of_day(word);
     case SqlTypeId::kInterval:
       return parse_interval(word).encode_value();
     case SqlTypeId::kUuid:
@@ -332,8 +334,10 @@ void append_text_value(Buffer& output, SqlType type, ValueView value,
         return append_escaped_bytes(output, value.get_string());
       }
       return text::append_bytes_text(output, value.get_string());
-    case ValueType::kNull:
     case ValueType::kInt64:
+      return output.append(type.id == SqlTypeId::kTimeOfDay ? format_interval({value.get_int64()})
+                                                            : tessdb::to_string(value));
+    case ValueType::kNull:
     case ValueType::kDecimal:
     case ValueType::kInet:
       return output.append(tessdb::to_string(value));
