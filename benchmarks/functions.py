@@ -1,7 +1,8 @@
 """Compares examples/sql/rating_service.sql on the gateway and on PostgreSQL 15, by pgbench.
 
-A transaction reserves seconds for a new session and terminates it, so it has two calls. The systems
-alternate. Each run has new servers and tables, and only one of the systems is running.
+A transaction reserves seconds for a new session and terminates it, so it has two calls. The cases
+with "statement" only reserve, by sql_files/reserve.sql. The systems alternate.
+Each run has new servers and tables, and only one of the systems is running.
 """
 
 import argparse
@@ -11,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 from benchmarks.common import run_main
-from benchmarks.postgres import open_postgres_system, open_tessdb_system, parse_options
+from benchmarks.postgres import create_comparison_parser, open_postgres_system, open_tessdb_system
 from harness.sql_servers import SqlServer
 
 SERVICE_PATH = Path(__file__).parents[1] / "examples/sql/rating_service.sql"
@@ -30,6 +31,18 @@ SELECT reserve(:session, :imsi, '491701234567', 60) AS granted \gset
 SELECT * FROM terminate(:session, 25) \gset
 \set check 1 / case when :granted = 60 and :bundle_seconds + :money / 2 = 30 then 1 else 0 end
 """
+STATEMENT_SCRIPT = (Path(__file__).parent / "sql_files/reserve.sql").read_text()
+BLOCK_SCRIPT = re.sub(r"(?m)^SELECT.*", r"BEGIN;\n\g<0>\nCOMMIT;", SCRIPT)
+SYSTEMS = {"tessdb": open_tessdb_system, "no table options": open_tessdb_system,
+           "PostgreSQL": open_postgres_system}
+# The script, its calls, the protocol, and whether all clients use one account.
+CASES = {"all accounts": (SCRIPT, 2, "prepared", False),
+         "unprepared": (SCRIPT, 2, "extended", False),
+         "one account": (SCRIPT, 2, "prepared", True),
+         "in blocks": (BLOCK_SCRIPT, 2, "prepared", False),
+         "one account in blocks": (BLOCK_SCRIPT, 2, "prepared", True),
+         "statement": (STATEMENT_SCRIPT, 1, "prepared", False),
+         "statement on one account": (STATEMENT_SCRIPT, 1, "prepared", True)}
 
 
 def load_service(server: SqlServer, system: str, scale: int) -> None:
@@ -49,45 +62,40 @@ def load_service(server: SqlServer, system: str, scale: int) -> None:
     server.run_psql("VACUUM ANALYZE")
 
 
-def measure_rate(server: SqlServer, account_count: int, protocol: str, uses_blocks: bool,
-                 options: argparse.Namespace) -> float:
+def measure_rate(server: SqlServer, case: str, options: argparse.Namespace) -> float:
     """Return the calls per second. The script checks each answer."""
+    text, call_count, protocol, shares_account = CASES[case]
+    account_count = 1 if shares_account else options.scale * ACCOUNTS_PER_SCALE
     with tempfile.NamedTemporaryFile("w") as script:
-        print(re.sub(r"(?m)^SELECT.*", r"BEGIN;\n\g<0>\nCOMMIT;" if uses_blocks else r"\g<0>",
-                     SCRIPT),
-              file=script, flush=True)
+        print(text, file=script, flush=True)
         report = server.run_pgbench(
             f"--file={script.name}", f"--protocol={protocol}", f"--client={options.clients}",
             f"--time={options.duration}", f"--jobs={options.pgbench_threads}", "--max-tries=1",
-            f"--define=last_imsi={account_count - 1}")
+            f"--define=last_imsi={account_count - 1}", "--define=seconds=60",
+            "--define=prefixes={4,49,491,4917,49170,491701,4917012,49170123}")
     if report["failed_count"]:
         raise AssertionError(f"{report['failed_count']} transactions failed; expected none")
-    return 2 * report["rate"]
+    return call_count * report["rate"]
 
 
 def main() -> None:
-    options = parse_options("scripts/benchmark_functions.sh", __doc__, client_count=64)
-    systems = {"tessdb": open_tessdb_system, "no table options": open_tessdb_system,
-               "PostgreSQL": open_postgres_system}
-    account_count = options.scale * ACCOUNTS_PER_SCALE
-    cases = {"all accounts": (account_count, "prepared", False),
-             "unprepared": (account_count, "extended", False),
-             "one account": (1, "prepared", False),
-             "in blocks": (account_count, "prepared", True),
-             "one account in blocks": (1, "prepared", True)}
+    parser = create_comparison_parser("scripts/benchmark_functions.sh", __doc__, client_count=64)
+    parser.add_argument("--systems", nargs="+", default=list(SYSTEMS), choices=SYSTEMS)
+    parser.add_argument("--cases", nargs="+", default=list(CASES), choices=CASES)
+    options = parser.parse_args()
     rates: dict[tuple[str, str], list[float]] = {}
     for run_number in range(1, options.runs + 1):
-        for name, open_system in systems.items():
-            with open_system(options) as server:
+        for name in options.systems:
+            with SYSTEMS[name](options) as server:
                 load_service(server, name, options.scale)
-                for case, arguments in cases.items():
-                    rate = measure_rate(server, *arguments, options)
+                for case in options.cases:
+                    rate = measure_rate(server, case, options)
                     rates.setdefault((name, case), []).append(rate)
                     print(f"run {run_number}, {name}, {case}: {rate:,.0f} calls/s", flush=True)
-    for case in cases:
-        rate, plain_rate, postgres_rate = (statistics.median(rates[name, case]) for name in systems)
-        print(f"{case}: ratio of medians {rate / postgres_rate:.2f}; "
-              f"{plain_rate / postgres_rate:.2f} without table options")
+    for (name, case), values in rates.items():
+        if name != "PostgreSQL" and ("PostgreSQL", case) in rates:
+            ratio = statistics.median(values) / statistics.median(rates["PostgreSQL", case])
+            print(f"{name}, {case}: ratio of medians {ratio:.2f}")
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from benchmarks.common import run_main
-from benchmarks.postgres import open_postgres_system, open_tessdb_system, parse_options
+from benchmarks.postgres import create_comparison_parser, open_postgres_system, open_tessdb_system
 from harness.programs import start_program
 from harness.sql_servers import POSTGRES_PROGRAMS, SqlServer
 
@@ -93,7 +93,8 @@ def measure_system(server: SqlServer, name: str, options: argparse.Namespace) ->
 
 
 def main() -> None:
-    options = parse_options("scripts/benchmark_large_statements.sh", __doc__, client_count=16)
+    options = create_comparison_parser("scripts/benchmark_large_statements.sh", __doc__,
+                                       client_count=16).parse_args()
     systems = {"tessdb": open_tessdb_system, "PostgreSQL": open_postgres_system}
     for run_number in range(1, options.runs + 1):
         for name, open_system in systems.items():

@@ -37,7 +37,8 @@ def open_postgres_system(options: argparse.Namespace) -> Iterator[SqlServer]:
         yield primary
 
 
-def parse_options(program: str, description: str | None, client_count: int) -> argparse.Namespace:
+def create_comparison_parser(program: str, description: str | None,
+                             client_count: int) -> argparse.ArgumentParser:
     quarter_of_cores = max(1, CORE_COUNT // 4)
     parser = argparse.ArgumentParser(program, description=description)
     parser.set_defaults(dir=BUILD_DIRECTORY.parent, keep_logs=False)
@@ -45,7 +46,7 @@ def parse_options(program: str, description: str | None, client_count: int) -> a
                 "gateway-threads": quarter_of_cores, "pgbench-threads": quarter_of_cores}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default {default}")
-    return parser.parse_args()
+    return parser
 
 
 def measure_sysbench(server: SqlServer, script: str, options: argparse.Namespace) -> float:
@@ -72,7 +73,7 @@ def measure_rate(server: SqlServer, script: str, options: argparse.Namespace) ->
 
 
 def main() -> None:
-    options = parse_options("scripts/benchmark_postgres.sh", __doc__, client_count=128)
+    options = create_comparison_parser("scripts/benchmark_postgres.sh", __doc__, 128).parse_args()
     systems = {"tessdb": open_tessdb_system, "PostgreSQL": open_postgres_system}
     rates: dict[tuple[str, str], list[float]] = {}
     for run_number in range(1, options.runs + 1):

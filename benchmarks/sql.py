@@ -13,7 +13,7 @@ from harness.cluster import ClusterOptions, open_cluster
 from harness.sql_servers import SqlServer, open_gateway
 
 FILES = Path(__file__).parent / "sql_files"
-SCRIPTS = ("telco", "telco_calls", "charging_calls")
+SCRIPTS = ("telco", "telco_calls", "charging_calls", "keys")
 INITIAL_BALANCE = 10**9
 PROFILE_SIZE = 1900
 LOAD_BATCH_SIZE = 2000
@@ -38,7 +38,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--rates", type=parse_rates, default=[100_000, 150_000, 200_000, 250_000],
                         help="offered rates")
     parser.add_argument("--scripts", nargs="+", default=SCRIPTS, choices=SCRIPTS,
-                        help="the mixes, of statements or of function calls")
+                        help="mixes of statements or of function calls, and queries of keys")
     return parser.parse_args()
 
 
@@ -130,10 +130,11 @@ def main() -> None:
         load_subscribers(server, options.subscribers)
         load_devices(server, options.subscribers)
         for name in options.scripts:
-            for rate in options.rates:
+            for rate in options.rates if name != "keys" else []:
                 measure_mix(server, name, rate, directory, options)
         check_money(server, options.subscribers)
-        measure_key_lists(server, directory, options)
+        if "keys" in options.scripts:
+            measure_key_lists(server, directory, options)
 
 
 if __name__ == "__main__":

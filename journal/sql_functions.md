@@ -78,7 +78,7 @@ Keeping the program as a prefix of each later request would validate less, but n
 - **A call after the first statement of a block** is interpreted. Its program would need the earlier writes before it.
 - **Handlers** for `check_violation` and data exceptions, and for an error of a nested call, use the interpreter when the error occurs.
 - **Sequences:** the gateway takes a value before the request, also if the `INSERT` is not reached. It could return unused values to the allocator.
-- `EXECUTE`, cursors, `COMMIT` in procedures, `time` and `\df`. See also [common SQL](common_sql.md).
+- `EXECUTE`, `OPEN` and `FETCH`, `COMMIT` in procedures and `\df`. See also [common SQL](common_sql.md).
 
 ## Against PostgreSQL
 
@@ -93,3 +93,30 @@ On 32 quiet cores with 64 connections, against PostgreSQL 15 with a synchronous 
 | A reservation as one statement; on one account | 36.9; 27.7 | | 32.2; 2.1 |
 | TPC-B | 12.2 | | 10.5 |
 | Select-only, prepared; simple | 178; 83 | | 240; 179 |
+
+## Three alternating runs
+
+A quiet 32-core AMD EPYC machine also ran pgbench. The build had LTO, but no profile. No transaction failed.
+
+`scripts/benchmark_functions.sh`, with 64 connections, in calls per second:
+
+| Case | Seconds | tessdb | PostgreSQL | Ratio of medians |
+|---|---|---|---|---|
+| statement | 30 | 41,333, 38,246, 39,028 | 28,981, 27,218, 26,961 | 1.43 |
+| statement on one account | 4 | 24,708, 23,873, 24,552 | 2,052, 1,831, 1,804 | 13.4 |
+| all accounts | 4 | 44,870, 42,950, 40,458 | 28,479, 26,909, 26,036 | 1.60 |
+| in blocks | 4 | 15,682, 14,904, 14,486 | 28,095, 27,413, 25,900 | 0.54 |
+| one account in blocks | 4 | 1,737, 1,546, 1,582 | 1,480, 1,408, 1,238 | 1.12 |
+
+So the target of twice PostgreSQL's rate is missed. A call in a block takes four or five requests since [GW170](bugs/GW170.md).
+
+`scripts/benchmark_sql.sh --subscribers 500000 --rates 250000 --scripts telco_calls charging_calls`, with 8 nodes, one gateway of 8 threads and 512 connections, for 30 s:
+
+| Mix | Completed tx/s | p50, ms | p99, ms |
+|---|---|---|---|
+| `telco` | 250,378, 251,208, 252,873 | 1.22, 1.98, 2.54 | 22, 226, 313 |
+| `charging` | 213,006, 202,590, 203,809 | Overloaded | Overloaded |
+
+Both miss a p99 of 5 ms. During `telco`, the gateway's threads used 7.98 of their 8 cores, which is 32 µs for a call, and pgbench 7 cores. The kernel took 62% of the busy time, and 26% of the machine was idle.
+A profile of the gateway on a busy host had 40% in the kernel, with one `recv` and one `send` for a call, and no function of its own above 2% besides the switch of fibers.
+So nothing was changed. More threads (`--gateway-threads 12`) and a training run that includes the gateway are the next things to measure.
