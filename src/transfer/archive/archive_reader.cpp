@@ -30,6 +30,14 @@ bool reaches_target(const ArchivePoint& point, const RecoveryTarget& target) {
          target == RecoveryTarget(point.get_time());
 }
 
+// A valid file may be the copy of another backup.
+Status check_backup_epoch(const ArchivedBackup& backup, const BackupManifest& manifest) {
+  return manifest.epoch == backup.point.epoch
+             ? Status()
+             : make_error(ErrorCode::kCorruption, "{} is a backup of epoch {}; expected epoch {}",
+                          backup.get_file_name(), manifest.epoch, backup.point.epoch);
+}
+
 // Collects the changes from a backup to the target.
 class ChangeCollector final : public SegmentVisitor {
  public:
@@ -174,13 +182,17 @@ class BackupMerger {
   }
 
   // `input` is null if the backup has no table.
-  Status write_backup(InputFile* input) {
+  Status write_backup(const ArchivedBackup& backup, InputFile* input) {
+    const auto handle_header = [&](const BackupManifest& manifest) -> Status {
+      TESSDB_RETURN_IF_ERROR(check_backup_epoch(backup, manifest));
+      return write_header(manifest);
+    };
     if (input == nullptr) {
       TESSDB_RETURN_IF_ERROR(write_header({}));
     } else {
-      TESSDB_RETURN_IF_ERROR(read_backup(*input, std::bind_front(&BackupMerger::merge_row, this),
-                                         std::bind_front(&BackupMerger::write_header, this))
-                                 .get_status());
+      TESSDB_RETURN_IF_ERROR(
+          read_backup(*input, std::bind_front(&BackupMerger::merge_row, this), handle_header)
+              .get_status());
     }
     for (std::uint32_t index = 0; index < tables_.size(); ++index) {
       TESSDB_RETURN_IF_ERROR(tables_[index].changes->visit_inserted_rows(
@@ -320,8 +332,8 @@ Result<ArchivePoint> extract_from_backup(const std::filesystem::path& directory,
       continue;
     }
     Result<InputFile> input = InputFile::open(directory / backup.get_file_name());
-    const Status status = !backup.has_file ? merger.write_backup(nullptr)
-                          : input.is_ok()  ? merger.write_backup(&*input)
+    const Status status = !backup.has_file ? merger.write_backup(backup, nullptr)
+                          : input.is_ok()  ? merger.write_backup(backup, &*input)
                                            : input.get_status();
     is_backup_damaged =
         status.get_code() == ErrorCode::kCorruption || (backup.has_file && !input.is_ok());
@@ -416,8 +428,11 @@ Result<ArchiveIndex> verify_archive(const std::filesystem::path& directory) {
     }
   };
   for (const ArchivedBackup& backup : index.backups) {
-    record_problem(backup.has_file ? verify_backup(directory / backup.get_file_name()).get_status()
-                                   : Status());
+    if (backup.has_file) {
+      const Result<BackupManifest> manifest = verify_backup(directory / backup.get_file_name());
+      record_problem(manifest.is_ok() ? check_backup_epoch(backup, *manifest)
+                                      : manifest.get_status());
+    }
   }
   for (const ArchivedSegment& segment : index.segments) {
     SegmentChecker checker;
