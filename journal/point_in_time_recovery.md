@@ -21,6 +21,8 @@ None of the other two was built.
 - Without an index of the files, a truncated last file could not be told from a crash. The index has two copies, because its loss would cost the whole history.
 - A batch had to end at every catalog change, also one that no consumer sees. Otherwise a restore to that epoch lacked the new index or function.
 - An archive whose subscription has failed exits. It could start again by itself, but that would also end the alert, and hide the gap.
+- A backup file with the content of another valid backup passed its checksums, and the restore had wrong rows. Its epoch is now compared with the index.
+- The command outlasted an outage, but not one at its start, so a service ended whenever it started before the cluster. Only `--once` still fails then.
 
 ## Not built
 

@@ -10,6 +10,7 @@
 #include "transfer/archive/archive_reader.h"
 #include "transfer/archive/archiver.h"
 #include "transfer/backup.h"
+#include "transfer/change_pump.h"
 #include "transfer/restore.h"
 #include "transfer/value_text.h"
 
@@ -87,7 +88,9 @@ Status run_archive(const BackupOptions& options) {
   transfer::ArchiveOptions archive = options.archive;
   archive.directory = options.path;
   archive.max_backup_bytes_per_second = options.max_mebibytes_per_second * kMiB;
-  const auto connect = [&] { return Client::connect(options.config_path, options.client); };
+  const auto connect = [&](bool waits) {
+    return transfer::connect_consumer(options.config_path, options.client, waits);
+  };
   return print_archive(transfer::run_archiver(connect, archive), options);
 }
 

@@ -19,6 +19,8 @@ struct SubscriptionOptions {
   bool keeps_position = false;
   transfer::ChangeJsonOptions lines;
   bool prints_json = false;
+  std::string config_path;  // This and `client` are only for `read`.
+  ClientOptions client{.default_timeout = 60s};
 };
 
 Status create_subscription(Client& client, const SubscriptionOptions& options) {
@@ -67,14 +69,17 @@ Status list_subscriptions(Client& client, const SubscriptionOptions& options) {
   return {};
 }
 
-Status read_subscription(Client& client, const SubscriptionOptions& options) {
+Status read_subscription(const SubscriptionOptions& options) {
   std::optional<Epoch> position;
   if (!options.position.empty()) {
     TESSDB_ASSIGN_OR_RETURN(epoch, parse_epoch(options.position));
     position = epoch;
   }
-  transfer::ChangePump pump(client, options.name);
-  TESSDB_RETURN_IF_ERROR(pump.open(position, options.follows));
+  TESSDB_ASSIGN_OR_RETURN(
+      client, transfer::connect_consumer(options.config_path, options.client, options.follows));
+  transfer::ChangePump pump(*client, options.name);
+  TESSDB_RETURN_IF_ERROR(transfer::retry_during_outage(
+      options.follows, [&] { return pump.open(position, options.follows); }));
   transfer::ChangeJsonWriter writer(options.lines);
   while (!pump.is_finished()) {
     TESSDB_ASSIGN_OR_RETURN(batch, pump.read_batch());
@@ -117,8 +122,10 @@ void add_subscription_command(CLI::App& app) {
                                         create_subscription);
   CLI::App& list = add_client_command(group, "list", "Show each subscription's position and lag",
                                       options, list_subscriptions);
-  CLI::App& read = add_client_command(group, "read", "Print the changes as JSON lines", options,
-                                      read_subscription, Threading::kInternalThread);
+  CLI::App& read = add_command(group, "read", "Print the changes as JSON lines",
+                               [options] { return read_subscription(*options); });
+  add_config_option(read, options->config_path);
+  add_timeout_option(read, options->client.default_timeout);
   CLI::App& drop = add_client_command(group, "drop", "Remove a subscription, and release its log",
                                       options, drop_subscription);
   CLI::App& acknowledge =

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <thread>
 
 #include "common/errors.h"
 #include "common/ids.h"
@@ -41,7 +42,35 @@ Result<Epoch> fetch_last_commit_epoch(Client& client) {
   return epoch.is_ok() ? epoch : fetch_position_epoch(client);
 }
 
+bool is_outage(const Status& status) {
+  using enum ErrorCode;
+  constexpr std::array kOutageCodes{kUnavailable, kDeadlineExceeded, kOutcomeUnknown, kOverloaded,
+                                    kAborted};
+  return std::ranges::count(kOutageCodes, status.get_code()) > 0;
+}
+
 }  // namespace
+
+Status retry_during_outage(bool follows, const std::function<Status()>& attempt) {
+  constexpr Duration kRetryDelay = 1s;
+  Status status = attempt();
+  for (; follows && is_outage(status); status = attempt()) {
+    fmt::print(stderr, "waiting for the cluster: {}\n", status.get_message());
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  return status;
+}
+
+Result<std::unique_ptr<Client>> connect_consumer(const std::filesystem::path& config_file,
+                                                 const ClientOptions& options, bool follows) {
+  std::unique_ptr<Client> client;
+  TESSDB_RETURN_IF_ERROR(retry_during_outage(follows, [&]() -> Status {
+    TESSDB_ASSIGN_OR_RETURN(connected, Client::connect(config_file, options));
+    client = std::move(connected);
+    return {};
+  }));
+  return client;
+}
 
 Status ChangePump::open(std::optional<Epoch> position, bool follows) {
   TESSDB_ASSIGN_OR_RETURN(cursor, client_.open_subscription(name_, position));
@@ -63,10 +92,7 @@ bool ChangePump::is_finished() const {
 }
 
 Status ChangePump::tolerate_outage(const Status& error) const {
-  using enum ErrorCode;
-  constexpr std::array kOutageCodes{kUnavailable, kDeadlineExceeded, kOutcomeUnknown, kOverloaded,
-                                    kAborted};
-  if (last_epoch_ || std::ranges::count(kOutageCodes, error.get_code()) == 0) {
+  if (last_epoch_ || !is_outage(error)) {
     return error;
   }
   fmt::print(stderr, "subscription {} waits at epoch {}: {}\n", name_, position_,

@@ -1,9 +1,19 @@
 #pragma once
 
+#include <filesystem>
+#include <functional>
+
 #include "common/time.h"
 #include "tessdb/client.h"
 
 namespace tessdb::transfer {
+
+// Calls `attempt` once, or with `follows` until its result is not that of an outage of the cluster.
+Status retry_during_outage(bool follows, const std::function<Status()>& attempt);
+
+// Connects like Client::connect, and with `follows` waits for the end of an outage.
+Result<std::unique_ptr<Client>> connect_consumer(const std::filesystem::path& config_file,
+                                                 const ClientOptions& options, bool follows);
 
 // Reads a subscription for a command. SIGINT and SIGTERM end it between two batches.
 class ChangePump {

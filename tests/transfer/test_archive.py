@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from harness.bench import BackgroundLoad, load_workload, verify_database
-from harness.cluster import STABLE_VIEW_SETTINGS
+from harness.cluster import STABLE_VIEW_SETTINGS, parse_epoch
 from harness.programs import TESSDB, kill_program, run_program, start_program
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
@@ -28,6 +28,11 @@ def get_restore_error(cluster, *arguments):
 
 def list_rows(cluster, table):
     return sorted(cluster.run_command("export", table, "-").stdout.splitlines())
+
+
+def get_archived_epoch(cluster):
+    subscription, = cluster.run_json_command("subscription", "list")["subscriptions"]
+    return parse_epoch(subscription["position"])
 
 
 def create_numbers(cluster):
@@ -74,6 +79,34 @@ def test_archive_under_load_restores_any_point_into_another_topology(start_clust
         assert list_rows(target, table) == list_rows(target, f"saved_{table}")
 
 
+@pytest.mark.sanitizer
+def test_archive_waits_through_outages_also_at_its_start(source, tmp_path):
+    directory, log_path = tmp_path / "archive", tmp_path / "archive.log"
+    create_numbers(source)
+    update_archive(source, directory)
+    source.kill_nodes(*source.process_ids)
+    assert source.run_command("archive", directory, "--once", "--timeout", 1,
+                              check=False).returncode == 1
+    archiver = start_program(source.make_command("archive", directory, "--timeout", 2), log_path)
+    source.cleanup.callback(kill_program, archiver)
+    log_size = 0
+    for number, message in enumerate(("waiting for the cluster", "waits at epoch")):
+        if number > 0:
+            source.kill_nodes(*source.process_ids)
+        wait_until(lambda: message in log_path.read_text()[log_size:], f"the message {message!r}")
+        source.start_nodes(*source.process_ids)
+        source.wait_until_live()
+        insert_number(source, number)
+        source.wait_for_durable_epochs()
+        durable_epoch = parse_epoch(source.get_status()["durable_epoch"])
+        wait_until(lambda: get_archived_epoch(source) >= durable_epoch, "the archive's progress")
+        log_size = len(log_path.read_text())
+    archiver.terminate()
+    assert archiver.wait() == 0
+    source.run_command("restore", directory, "--until", "latest", "--tables", "numbers=copy")
+    assert list_rows(source, "copy") == ["0", "1", "id"]
+
+
 def test_table_is_repaired_from_a_copy_before_the_wrong_update(source, tmp_path):
     directory = tmp_path / "archive"
     update_archive(source, directory)
@@ -111,6 +144,7 @@ def test_table_is_repaired_from_a_copy_before_the_wrong_update(source, tmp_path)
                                                         "--tables", "account")
 
 
+@pytest.mark.sanitizer
 def test_damaged_archive_restores_what_is_intact(source, tmp_path):
     directory = tmp_path / "archive"
     create_numbers(source)
@@ -143,6 +177,20 @@ def test_damaged_archive_restores_what_is_intact(source, tmp_path):
     assert segment.name in problems and f"backup-{backups[1]['epoch']}" in problems
     source.run_command("restore", directory, "--until", epoch, "--tables", "numbers=copy")
     assert list_rows(source, "copy") == ["1", "2", "id"]
+
+
+def test_backup_file_of_another_epoch_is_not_used(source, tmp_path):
+    directory = tmp_path / "archive"
+    create_numbers(source)
+    update_archive(source, directory)
+    insert_number(source, 1)
+    backups = update_archive(source, directory, "--backup-interval", "1ms")["backups"]
+    first, second = (directory / f"backup-{backup['epoch']}" for backup in backups)
+    second.write_bytes(first.read_bytes())
+    problems = run_program([TESSDB, "verify-backup", directory], check=False).stderr
+    assert f"{second.name} is a backup of epoch {backups[0]['epoch']}" in problems
+    source.run_command("restore", directory, "--until", "latest", "--tables", "numbers=copy")
+    assert list_rows(source, "copy") == ["1", "id"]
 
 
 def test_archive_continues_after_a_gap_and_removes_what_is_past_its_retention(start_cluster, source,

@@ -52,6 +52,7 @@ def insert_usage(cluster, amounts):
         f"it's {amount},7,{amount}\n" for amount in amounts))
 
 
+@pytest.mark.sanitizer
 def test_read_prints_each_change_once_by_column_name(start_stable_cluster):
     cluster = start_stable_cluster()
     with open_gateway(cluster) as sql:
@@ -95,6 +96,7 @@ def test_read_prints_each_change_once_by_column_name(start_stable_cluster):
         assert sorted(change["key"]["id"] for change in copied) == list(range(40_000))
 
 
+@pytest.mark.sanitizer
 def test_consumer_that_stores_its_position_resumes_after_it(start_stable_cluster):
     cluster = start_stable_cluster()
     create_usage_table(cluster)
@@ -117,6 +119,24 @@ def test_consumer_that_stores_its_position_resumes_after_it(start_stable_cluster
     assert follower.wait() == 0
     assert log_path.read_text().count('"operation":"insert"') == 2
     assert read_changes(cluster, "billing") == []
+
+
+def test_follower_that_starts_during_an_outage_waits_for_the_cluster(start_stable_cluster):
+    cluster = start_stable_cluster()
+    create_usage_table(cluster)
+    cluster.run_command("subscription", "create", "billing")
+    cluster.wait_for_durable_epochs()
+    cluster.kill_nodes(*cluster.process_ids)
+    log_path = cluster.directory / "follow.log"
+    follower = start_program(
+        cluster.make_command("subscription", "read", "billing", "--follow", "--timeout", 2),
+        log_path)
+    cluster.cleanup.callback(kill_program, follower)
+    wait_until(lambda: "waiting for the cluster" in log_path.read_text(), "a failed connection")
+    cluster.start_nodes(*cluster.process_ids)
+    cluster.wait_until_live()
+    insert_usage(cluster, [1])
+    wait_until(lambda: '"amount":1' in log_path.read_text(), "the record")
 
 
 def test_commands_check_their_input_and_the_role(start_stable_cluster):

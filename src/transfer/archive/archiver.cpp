@@ -25,7 +25,7 @@ class RunningBackup {
   RunningBackup(const ClientFactory& connect, const ArchiveOptions& options, Epoch stream_epoch)
       : stream_epoch_(stream_epoch),
         result_(std::async(std::launch::async, [this, &connect, &options]() -> Result<Epoch> {
-                  TESSDB_ASSIGN_OR_RETURN(client, connect());
+                  TESSDB_ASSIGN_OR_RETURN(client, connect(/*waits=*/false));
                   TESSDB_ASSIGN_OR_RETURN(
                       manifest, create_backup(*client, {}, options.directory / kRunningBackupName,
                                               options.max_backup_bytes_per_second, &is_cancelled_));
@@ -64,7 +64,8 @@ class Archiver {
 
   Result<ArchiveIndex> run_until_finished() {
     TESSDB_RETURN_IF_ERROR(open_directory());
-    TESSDB_RETURN_IF_ERROR(open_subscription());
+    TESSDB_RETURN_IF_ERROR(
+        retry_during_outage(options_.follows, [this] { return open_subscription(); }));
     while (!pump_->is_finished() || (!pump_->is_interrupted() && (backup_ || !last_batch_))) {
       Result<std::optional<ChangeBatch>> batch = pump_->read_batch();
       if (!batch.is_ok()) {
@@ -305,7 +306,7 @@ class Archiver {
 }  // namespace
 
 Result<ArchiveIndex> run_archiver(const ClientFactory& connect, const ArchiveOptions& options) {
-  TESSDB_ASSIGN_OR_RETURN(client, connect());
+  TESSDB_ASSIGN_OR_RETURN(client, connect(options.follows));
   return Archiver(*client, connect, options).run_until_finished();
 }
 
