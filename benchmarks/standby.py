@@ -20,6 +20,7 @@ from collections.abc import Callable, Iterator
 from benchmarks import common, fault_figures
 from benchmarks.fault_figures import Figures
 from benchmarks.headline import sum_cpu_seconds
+from benchmarks.subscription import follow_billing_table
 from harness import sites
 from harness.bench import BackgroundLoad, verify_database
 from harness.cluster import Cluster, ClusterOptions, open_cluster, parse_epoch
@@ -86,8 +87,9 @@ def measure_primary(pair: SitePair) -> Figures:
 
 
 def measure_latency(pair: SitePair) -> Figures:
-    """Compare the request p99 with a standby and without one."""
-    figures = measure_primary(pair)
+    """Compare the request p99 with a standby and a consumer at its site, and without both."""
+    figures = follow_billing_table(pair.primary, pair.options.workload,
+                                   lambda: measure_primary(pair), pair.standby.network)
     pair.primary.run_command("standby", "drop", "--yes")
     baseline = measure_primary(pair)
     start_time = time.monotonic()

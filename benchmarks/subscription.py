@@ -10,13 +10,15 @@ import resource
 import statistics
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from benchmarks import common
 from benchmarks.headline import sum_cpu_seconds
 from harness.bench import BackgroundLoad
 from harness.cluster import Cluster
-from harness.programs import Json, kill_program, start_program
+from harness.network import Network
+from harness.programs import TESSDB, Json, kill_program, start_program
 
 RATE_PER_WORKER = 250_000 / 24
 BILLING_TABLES = {"charging": "usage", "telco": "call_session"}
@@ -42,20 +44,25 @@ def measure_load(cluster: Cluster, options: argparse.Namespace) -> Json:
             "link_bytes_per_tx": round((byte_count - initial_bytes) / report["count"])}
 
 
-def measure_following(cluster: Cluster, options: argparse.Namespace) -> Json:
-    """Follow the billing table. The delay runs from the end of an epoch to its last line."""
-    cluster.run_command("subscription", "create", "billing",
-                        "--tables", BILLING_TABLES[options.workload])
+def follow_billing_table(cluster: Cluster, workload: str, measure: Callable[[], Json],
+                         network: Network | None = None) -> Json:
+    """Call `measure` while a consumer follows the billing table, in `network` if it is given.
+
+    Adds the delay from the end of an epoch to its last line to the figures.
+    """
+    cluster.run_command("subscription", "create", "billing", "--tables", BILLING_TABLES[workload])
     log_path = cluster.directory / "consumer.log"
     times_path = cluster.directory / "commit_times"
-    consumer = start_program(cluster.make_command("subscription", "read", "billing", "--follow",
-                                                  "--commits"), log_path, subprocess.PIPE)
+    prefix = (network or cluster.network).get_command_prefix(None)
+    consumer = start_program([*prefix, TESSDB, "subscription", "read", "billing", "--follow",
+                              "--commits", "--config", cluster.config_path],
+                             log_path, subprocess.PIPE)
     with times_path.open("w") as times:
         timer = subprocess.Popen(
             ["bash", "-c", """grep -F --line-buffered '"commit"' |
                               while read -r line; do echo "$EPOCHREALTIME $line"; done"""],
             stdin=consumer.stdout, stdout=times)
-    figures = measure_load(cluster, options)
+    figures = measure()
     kill_program(consumer)
     timer.wait()
     cluster.run_command("subscription", "drop", "billing")
@@ -131,7 +138,8 @@ def main() -> None:
     with common.open_loaded_cluster(options) as cluster:
         for _ in range(options.runs):
             record_trial("without", measure_load(cluster, options))
-            record_trial("following", measure_following(cluster, options))
+            record_trial("following", follow_billing_table(
+                cluster, options.workload, lambda: measure_load(cluster, options)))
         if options.pause:
             record_trial("catch_up",
                          measure_catch_up(cluster, options, cluster.directory / "archive"))
