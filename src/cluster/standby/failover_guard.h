@@ -25,6 +25,7 @@ class FailoverGuard {
 
   void handle_observer_ping(const ObserverPing& ping, const SiteView& site, TimePoint now);
   void record_release(FailoverTerm term) { released_term_ = std::max(released_term_, term); }
+  void request_release(FailoverTerm term) { requested_term_ = std::max(requested_term_, term); }
   void extend_lease(TimePoint deadline) { lease_deadline_ = std::max(lease_deadline_, deadline); }
   // Returns the SiteView that should replace that of `view`, if there is one.
   std::optional<SiteView> poll(const View& view, const Facts& facts, TimePoint now);

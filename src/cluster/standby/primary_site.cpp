@@ -20,6 +20,9 @@ constexpr std::string_view kFailoverRefusal =
     "neither the standby nor the observer answers, so they may be failing over; if both are down, "
     "run `tessdb standby auto-failover off --force`";
 
+// A failover loses the commits of at most 3 s. The rest is for clock drift and replies in transit.
+constexpr Duration kMaxUnprotectedAge = 2900ms;
+
 // No view has this generation, so the clean stop ignores the echo.
 constexpr std::uint32_t kSwitchoverFenceGeneration = 0;
 
@@ -45,6 +48,9 @@ bool PrimarySite::handle_message(const Message& message, Epoch durable_epoch, Ti
              message,
              [&](const StandbyPing& ping) { handle_ping(message, ping, durable_epoch, now); }) ||
          dispatch_message<LeaseRequest>(message, handle_lease_request) ||
+         dispatch_message<ReleaseRequest>(
+             message,
+             [&](const ReleaseRequest& request) { guard_.request_release(request.term); }) ||
          dispatch_message<LeaseGrant>(message, [&](const LeaseGrant& grant) {
            extend_leases(grant.request_time, grant.duration, grant.failover_duration);
          });
@@ -68,10 +74,14 @@ void PrimarySite::handle_ping(const Message& message, const StandbyPing& ping, E
   }
   if (!ping.is_promoted && ping.pairing == pairing_ && ping.pairing == view.site.pairing) {
     lag_meter_.record_protected_epoch(ping.protected_epoch, now);
+    epoch_starts_.record_protected_epoch(ping.protected_epoch);
     retained_epoch_ = ping.retained_epoch;
     guard_.record_release(ping.released_term);
-    extend_leases(ping.lease_start, kSiteLeaseDuration,
-                  FailoverGuard::is_fresh(find_lag(now)) ? kSiteLeaseDuration : Duration{});
+    if (ping.lease_start.incarnation == context_.incarnation) {
+      const TimePoint deadline = TimePoint(ping.lease_start.time) + kSiteLeaseDuration;
+      lease_deadline_ = std::max(lease_deadline_, deadline);
+      guard_.extend_lease(std::min(deadline, get_max_failover_lease_deadline(now)));
+    }
   }
   context_.transport.send(message.sender, reply);
 }
@@ -79,11 +89,10 @@ void PrimarySite::handle_ping(const Message& message, const StandbyPing& ping, E
 ObserverPingReply PrimarySite::answer_observer(const ObserverPing& ping, TimePoint now) {
   const View& view = membership_.get_view().value();
   guard_.handle_observer_ping(ping, view.site, now);
-  const bool is_fresh = pairing_ == view.site.pairing && FailoverGuard::is_fresh(find_lag(now));
   return {.pairing = view.site.pairing,
           .view = view.number > ping.known_view ? std::optional(view) : std::nullopt,
           .is_running = membership_.is_serving() && context_.self.node != kArbitratorId,
-          .fresh_term = is_fresh ? view.site.failover_term : FailoverTerm{},
+          .fresh_term = can_confirm_term(now) ? view.site.failover_term : FailoverTerm{},
           .release_request = guard_.get_release_request()};
 }
 
@@ -111,6 +120,37 @@ std::optional<Duration> PrimarySite::find_lag(TimePoint now) const {
                                                            : std::nullopt;
 }
 
+// The lag decides whether the standby is fresh. It can be too low, so it does not bound the loss.
+TimePoint PrimarySite::get_max_failover_lease_deadline(TimePoint now) const {
+  const std::optional<TimePoint> start_time = epoch_starts_.find_min_start_time();
+  return start_time && FailoverGuard::is_fresh(find_lag(now)) ? *start_time + kMaxUnprotectedAge
+                                                              : TimePoint::min();
+}
+
+// A node renews its own lease until it has the view of the term.
+bool PrimarySite::can_confirm_term(TimePoint now) const {
+  const View& view = membership_.get_view().value();
+  const auto knows_term = [&](Member member) {
+    return membership_.get_peers().get_peer(member.node).report.view >= view.site.failover_term;
+  };
+  return pairing_ == view.site.pairing &&
+         get_max_failover_lease_deadline(now) > now + kSiteLeaseDuration &&
+         std::ranges::all_of(list_live_nodes(view), knows_term);
+}
+
+void PrimarySite::record_epochs(Epoch announced_epoch, Epoch durable_epoch, TimePoint now) {
+  const View& view = membership_.get_view().value();
+  const Member self{context_.self.node, context_.incarnation};
+  bool is_awaited = self.node != kArbitratorId && view.topology.is_member(self.node);
+  if (is_awaited) {
+    const GroupView& group = view.get_group(self.node);
+    is_awaited = contains_member(group.live, self) &&
+                 (view.leader == self.node || !contains_member(group.bad_disks, self));
+  }
+  lag_meter_.record_announced_epoch(announced_epoch, now);
+  epoch_starts_.record_epochs(announced_epoch, durable_epoch, is_awaited, now);
+}
+
 // The standby also becomes stale when this site loses its quorum. A release would then prevent the
 // failover that ends the outage.
 void PrimarySite::poll_guard(TimePoint now) {
@@ -123,6 +163,22 @@ void PrimarySite::poll_guard(TimePoint now) {
   if (const std::optional<SiteView> next = guard_.poll(view, {find_lag(now), may_decide}, now);
       next && can_change && !requested_change_) {
     request_change({view.site, *next}, now);
+  }
+  if (may_decide && view.site.is_armed() &&
+      guard_.get_release_request() == view.site.failover_term &&
+      now >= next_release_request_time_) {
+    next_release_request_time_ = now + kSiteHeartbeatInterval;
+    spread_release_request();
+  }
+}
+
+// The leader may be the only process that the observer does not reach.
+void PrimarySite::spread_release_request() {
+  for (const NodeId node : membership_.get_view().value().topology.list_processes()) {
+    if (node != context_.self.node) {
+      send_unless_queued(context_.transport, get_control_endpoint(node),
+                         ReleaseRequest{guard_.get_release_request()});
+    }
   }
 }
 
@@ -159,16 +215,17 @@ std::optional<Epoch> PrimarySite::get_last_commit_epoch() const {
              : std::nullopt;
 }
 
-TimePoint PrimarySite::poll(Epoch announced_epoch, TimePoint now) {
+TimePoint PrimarySite::poll(Epoch announced_epoch, Epoch durable_epoch, TimePoint now) {
   const SiteView& site = get_site();
   if (std::exchange(pairing_, site.pairing) != site.pairing) {
     lag_meter_ = {context_.config.durability.epoch_interval, now};
+    epoch_starts_ = {};
     guard_ = {};
     retained_epoch_ = {};
     next_heartbeat_time_ = now;
   }
   if (site.has_standby()) {
-    lag_meter_.record_announced_epoch(announced_epoch, now);
+    record_epochs(announced_epoch, durable_epoch, now);
   }
   poll_guard(now);
   if (membership_.has_quorum(now) && (now < lease_deadline_ || is_known_to_lack_standby())) {

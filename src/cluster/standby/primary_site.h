@@ -2,6 +2,7 @@
 
 #include "cluster/durability/log_read_plan.h"
 #include "cluster/membership/membership_service.h"
+#include "cluster/standby/epoch_start_tracker.h"
 #include "cluster/standby/failover_guard.h"
 #include "cluster/standby/protection_lag_meter.h"
 
@@ -21,7 +22,7 @@ class PrimarySite {
 
   // Returns true if `message` belongs to this object.
   bool handle_message(const Message& message, Epoch durable_epoch, TimePoint now);
-  TimePoint poll(Epoch announced_epoch, TimePoint now);
+  TimePoint poll(Epoch announced_epoch, Epoch durable_epoch, TimePoint now);
   ObserverPingReply answer_observer(const ObserverPing& ping, TimePoint now);
 
   void request_change(const SiteChange& change, TimePoint now);
@@ -46,10 +47,14 @@ class PrimarySite {
   void extend_leases(ProcessTime start, Duration duration, Duration failover_duration);
   [[nodiscard]] bool is_known_to_lack_standby() const;
   [[nodiscard]] std::optional<Duration> find_lag(TimePoint now) const;
+  [[nodiscard]] TimePoint get_max_failover_lease_deadline(TimePoint now) const;
+  [[nodiscard]] bool can_confirm_term(TimePoint now) const;
+  void record_epochs(Epoch announced_epoch, Epoch durable_epoch, TimePoint now);
   [[nodiscard]] bool needs_failover_lease() const {
     return get_site().is_armed() && context_.self.node != kArbitratorId;
   }
   void poll_guard(TimePoint now);
+  void spread_release_request();
   void request_lease(TimePoint now);
   [[nodiscard]] std::string_view find_refusal(TimePoint now) const;
   void update_workers(TimePoint now);
@@ -62,6 +67,7 @@ class PrimarySite {
   MembershipService& membership_;
   PairingId pairing_;  // The members up to `is_fenced_` belong to it.
   ProtectionLagMeter lag_meter_{context_.config.durability.epoch_interval, {}};
+  EpochStartTracker epoch_starts_;
   FailoverGuard guard_;
   Epoch retained_epoch_;
   bool is_fenced_ = false;
@@ -71,6 +77,7 @@ class PrimarySite {
   TimePoint lease_deadline_ = TimePoint::min();
   std::size_t lease_request_count_ = 0;
   TimePoint next_heartbeat_time_ = kNever;
+  TimePoint next_release_request_time_ = TimePoint::min();
   std::string_view refusal_;
   // The workers that have not confirmed the refusal for a switchover, and the others' last epoch.
   std::uint32_t unconfirmed_worker_count_ = 0;

@@ -247,7 +247,8 @@ TimePoint SiteService::poll_primary(TimePoint now) {
     fencer_.emplace(context_, *former);
   }
   const TimePoint deadline =
-      primary_.poll(durability_ != nullptr ? durability_->get_epochs().announced : Epoch{}, now);
+      primary_.poll(durability_ != nullptr ? durability_->get_epochs().announced : Epoch{},
+                    get_durable_epoch(), now);
   serving_gauge_.set(is_serving());
   return std::min(deadline, fencer_ ? fencer_->poll(now) : kNever);
 }

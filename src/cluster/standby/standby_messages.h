@@ -98,6 +98,12 @@ struct LeaseGrant {
   Duration failover_duration{};  // Of the lease that a failover term requires.
 };
 
+// The leader to the other processes of a primary, which pass it on to the observer and the standby.
+struct ReleaseRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kMembership, 204);
+  FailoverTerm term;
+};
+
 // Control to workers. They refuse requests from `deadline` on, even if the control thread has not
 // run since, as after a pause of the whole site.
 struct ServiceLease {

@@ -11,7 +11,9 @@ namespace {
 class FailoverRun {
  public:
   FailoverRun(std::uint64_t seed, TraceLevel trace_level)
-      : random_(seed), sites_(draw_options(seed, trace_level)) {}
+      : random_(seed), sites_(draw_options(seed, trace_level)) {
+    sites_.get_simulation().set_keeps_shared_memory(seed % 2 == 0);
+  }
 
   RunResult run() {
     const Status status = run_rounds();
@@ -87,6 +89,46 @@ class FailoverRun {
     sites_.run_for(delay + random_.draw_duration({1s, 7s}));
   }
 
+  // A fault of some hosts of the primary, which ends by itself after `duration`.
+  void inject_transient_fault(Duration duration) {
+    Simulation& simulation = sites_.get_simulation();
+    Scheduler& scheduler = simulation.get_scheduler();
+    std::vector<NodeId> hosts = sites_.list_hosts(sites_.get_primary_site());
+    random_.shuffle_elements(hosts);
+    hosts.resize(random_.draw_element<std::size_t>({1, 2, hosts.size(), hosts.size()}));
+    const std::size_t kind = random_.draw_between(0, 4);
+    spdlog::info("transient fault {} of {} hosts for {} ms", kind, hosts.size(), duration / 1ms);
+    for (const NodeId host : hosts) {
+      const Duration delay = random_.draw_duration({0ms, std::min<Duration>(duration, 150ms)});
+      const TimePoint end_time = simulation.get_time() + duration;
+      scheduler.schedule_after(delay, [=, this, &simulation] {
+        if (kind == 0) {
+          simulation.crash_process(host);
+        } else if (kind == 1) {
+          simulation.get_disk(host).get_conditions().stalled_until = end_time;
+        } else if (kind == 2 && simulation.is_running(host)) {
+          simulation.pause_thread(get_control_endpoint(host), duration - delay);
+        } else {
+          simulation.pause_process(host, duration - delay);
+        }
+      });
+      scheduler.schedule_after(duration + 1ms, [=, this] { sites_.start_process(host); });
+    }
+  }
+
+  // The primary is lost while it recovers from faults, which may have made the standby stale.
+  void lose_impaired_primary() {
+    Duration duration{};
+    for (std::size_t count = random_.draw_between(1, 2); count > 0; --count) {
+      sites_.run_for(random_.draw_duration({0ms, duration + 300ms}));
+      duration = random_.draw_duration({100ms, 2800ms});
+      inject_transient_fault(duration);
+    }
+    sites_.run_for(duration + random_.draw_duration({2ms, 400ms}));
+    sites_.isolate_site(sites_.get_primary_site());
+    sites_.run_for(7s);
+  }
+
   Status run_rounds() {
     TESSDB_RETURN_IF_ERROR(sites_.start());
     sites_.set_load(60);
@@ -104,6 +146,10 @@ class FailoverRun {
         TESSDB_RETURN_IF_ERROR(sites_.switch_sites().get_status());
         TESSDB_RETURN_IF_ERROR(sites_.wait_until_armed());
       }
+    }
+    for (int round = 0; round < 2; ++round) {
+      lose_impaired_primary();
+      TESSDB_RETURN_IF_ERROR(sites_.repair_sites());
     }
     return sites_.finish();
   }

@@ -31,7 +31,8 @@ SiteAdapter::SiteAdapter(Simulation& simulation, const ActorContext& context,
                context.random_seed,
                *this,
                context.metrics,
-               context.process},
+               context.process,
+               context.shared_memory},
       actor_(factory(context_)) {}
 
 void SiteAdapter::set_address(NodeId node, const std::string& host, std::uint16_t /*port*/) {
