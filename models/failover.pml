@@ -20,6 +20,7 @@
  * variant RELEASES_WITH_ONE_VOTE: one process of the standby releases a term.
  * variant RELEASE_NOT_CONFIRMED: a supervisor does not check that the releases held at one time.
  * variant ADMISSION_FORGETS_RELEASE: a process with an empty disk does not adopt the released term.
+ * variant UNFREEZES_AT_REQUEST: a process withdraws its promise before the term is released.
  */
 
 #define PROCESS_COUNT 3
@@ -44,6 +45,7 @@ byte release_votes;
 bool is_voter[PROCESS_COUNT] = true;
 bool is_frozen[PROCESS_COUNT], is_disk_replaced;
 byte voted_release[PROCESS_COUNT];
+byte failover_term; /* Of all promises. */
 byte admission_votes, admission_release;
 bool is_promoted;
 
@@ -98,7 +100,17 @@ active proctype run_primary() {
 #else
 #define may_release(node) is_unfrozen(node)
 #endif
+#ifdef UNFREEZES_AT_REQUEST
+#define get_ended_term() requested_term
+#else
+#define get_ended_term() (is_armed -> term - 1 : term)
+#endif
 #define run_voter(node) \
+  :: d_step { \
+      is_frozen[node] && get_ended_term() >= failover_term -> \
+      is_frozen[node] = false; \
+      voted_release[node] = get_ended_term() \
+    } \
   :: d_step { may_release(node) -> voted_release[node] = requested_term } \
   :: d_step { is_armed && voted_release[node] == term -> release_votes = release_votes | (1 << node) } \
   :: d_step { \
@@ -166,7 +178,7 @@ active proctype watch_primary() {
 
 active proctype fail_over() {
   bit self;
-  byte node, promises, failover_term;
+  byte node, promises;
   atomic {
     if
     :: confirmed_term[0] != 0 -> self = 0

@@ -53,6 +53,7 @@ struct SiteView {
   bool has_automatic_failover = false;
   FailoverTerm failover_term;  // 0 while no failover is possible.
   Incarnation observer;        // Of that term.
+  FailoverTerm released_term;  // The last one that has ended by a release, and not by force.
 
   friend bool operator==(const SiteView&, const SiteView&) = default;
 

@@ -37,6 +37,8 @@ struct StandbyVote {
   std::uint64_t accepted_ballot = 0;
   std::optional<View> accepted_view;
   FailoverTerm released_term;  // It promises nothing to the observer of this or an earlier term.
+  // The highest term of the observers that it has made promises to. Absent after any other promise.
+  std::optional<FailoverTerm> promised_term{};
 
   [[nodiscard]] bool is_frozen() const { return promised_ballot != 0; }
 };

@@ -72,6 +72,7 @@ std::optional<SiteView> FailoverGuard::poll(const View& view, const Facts& facts
   SiteView next = site;
   next.failover_term = is_released ? FailoverTerm{} : view.number;
   next.observer = is_released ? Incarnation{} : find_observer(site)->first;
+  next.released_term = is_released ? site.failover_term : site.released_term;
   return next;
 }
 

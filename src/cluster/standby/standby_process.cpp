@@ -131,10 +131,32 @@ Status StandbyProcess::prepare_promotion(const PreparePromotion& request) {
   }
   if (!vote.is_frozen()) {
     spdlog::warn("a promotion has started at watermark {}", vote.watermark);
+    vote.promised_term = FailoverTerm{};
   }
+  vote.promised_term = vote.promised_term && request.term
+                           ? std::max(vote.promised_term, request.term)
+                           : std::nullopt;
   vote.promised_ballot = request.ballot;
   is_vote_changed_ = true;
   return {};
+}
+
+// The observer of a released term proposes no view, so no promotion depends on a promise to it.
+void StandbyProcess::withdraw_obsolete_promise() {
+  if (!state_.vote || !state_.vote->promised_term || state_.vote->accepted_view) {
+    return;
+  }
+  StandbyVote& vote = *state_.vote;
+  const StandbyDescription& description = state_.description.value();
+  const FailoverTerm released_term = description.primary_view.site.released_term;
+  if (description.is_paired() && released_term >= vote.promised_term) {
+    spdlog::warn("the failover in term {} was given up; following the primary again",
+                 released_term);
+    vote.promised_ballot = 0;
+    vote.promised_term.reset();
+    vote.released_term = std::max(vote.released_term, released_term);
+    is_vote_changed_ = true;
+  }
 }
 
 // A process whose disk was replaced since its promise has not made that promise.
@@ -269,6 +291,9 @@ void StandbyProcess::send_reports() {
 }
 
 TimePoint StandbyProcess::poll(TimePoint now) {
+  if (!is_resetting_) {
+    withdraw_obsolete_promise();
+  }
   save_changes(now);
   TimePoint deadline = has_unsaved_changes() && !is_saving_ ? save_retry_time_ : kNever;
   if (is_resetting_) {

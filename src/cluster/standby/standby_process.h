@@ -44,6 +44,7 @@ class StandbyProcess {
   }
   void handle_announcement(NodeId sender, StandbyAnnouncement& announcement, TimePoint now);
   void adopt_primary_view(View view);
+  void withdraw_obsolete_promise();
   void handle_saved(const Status& status, TimePoint now);
   void save_changes(TimePoint now);
   void apply_description();

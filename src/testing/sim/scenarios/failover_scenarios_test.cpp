@@ -62,9 +62,42 @@ class FailoverTest : public testing::Test {
     return history::measure_lost_period(sites_.get_history(), promotion);
   }
 
+  // The standby's promises do not reach the observer, which then releases its term.
+  void abandon_failover_after_freeze() {
+    simulation_.add_observer([&](const FrameEvent& event) {
+      const auto reply = event.decode_as<SiteReply>();
+      if (reply && reply->vote && reply->vote->is_frozen() && is_cutting_) {
+        cut_link(sites_.list_hosts(1), {sites_.list_observer_hosts().back()});
+      }
+    });
+    sites_.isolate_site(0);
+    sites_.run_for(4s);
+    is_cutting_ = false;
+    ASSERT_EQ(count_frozen_processes(), 3);
+    ASSERT_THAT(sites_.get_promotions(), testing::IsEmpty());
+  }
+  std::ptrdiff_t count_frozen_processes() {
+    const SiteReplies replies = sites_.get_site_client(1).query_processes();
+    return std::ranges::count_if(replies.list_answers(), [](const SiteReply* answer) {
+      return answer->vote.value().is_frozen();
+    });
+  }
+  // The observer's promotions still cannot reach the standby.
+  void reconnect_primary() {
+    sites_.end_faults();
+    cut_link(sites_.list_hosts(1), {sites_.list_observer_hosts().back()});
+    sites_.run_for(8s);
+    sites_.end_faults();
+  }
+
   bool is_cutting_ = true;
   SitePair sites_{make_options()};
   Simulation& simulation_ = sites_.get_simulation();
+};
+
+class MirroredFailoverTest : public FailoverTest {
+ protected:
+  MirroredFailoverTest() { simulation_.set_keeps_shared_memory(true); }
 };
 
 TEST_F(FailoverTest, EachSiteTakesOverFromTheOther) {
@@ -79,6 +112,24 @@ TEST_F(FailoverTest, EachSiteTakesOverFromTheOther) {
 TEST_F(FailoverTest, PrimaryThatIsCutOffWithAClientStopsBeforeTheStandbyStarts) {
   sites_.isolate_site(0);
   EXPECT_GT(expect_failover_within(7s), 1s);
+}
+
+// The successors continue the generation, and have not seen its unprotected epochs start.
+TEST_F(MirroredFailoverTest, PrimaryThatIsCutOffAfterARestartCountsTheAgeOfItsEarlierCommits) {
+  const std::vector<NodeId> hosts = sites_.list_hosts(0);
+  std::ranges::for_each(hosts, [&](NodeId host) { simulation_.crash_process(host); });
+  cut_link(hosts, sites_.list_observer_hosts());  // It would release the term first.
+  sites_.run_for(2s);
+  sites_.start_process(hosts.back());  // The standby confirms a reading of its clock meanwhile.
+  sites_.run_for(500ms);
+  sites_.start_site(0);
+  ASSERT_TRUE(simulation_.get_scheduler().run_until(
+      [&] { return simulation_.sum_metrics(hosts.back())["serving"] == 1; }, 2s));
+  sites_.isolate_site(0);
+  sites_.run_for(8s);
+  for (const history::Promotion& promotion : sites_.get_promotions()) {
+    EXPECT_LE(history::measure_lost_period(sites_.get_history(), promotion) / 1ms, 3000);
+  }
 }
 
 TEST_F(FailoverTest, PrimaryWithoutAQuorumIsReplacedAlthoughItsLeaderRuns) {
@@ -123,6 +174,19 @@ TEST_F(FailoverTest, StandbyThatTheObserverKnowsToBeStaleIsNotPromoted) {
   EXPECT_EQ(sites_.get_primary_site(), 0U);
 }
 
+TEST_F(FailoverTest, OtherNodesObtainTheReleaseForALeaderThatReachesNeitherSite) {
+  const NodeId leader = sites_.get_site_client(0).query_processes().find_view()->leader;
+  cut_link(sites_.list_hosts(0), sites_.list_hosts(1));
+  cut_link({leader}, sites_.list_observer_hosts());
+  sites_.run_for(1s);
+  EXPECT_EQ(simulation_.sum_metrics(sites_.list_observer_hosts().front())["observer_armed"], 0);
+  expect_no_interruption();
+  sites_.cut_power(0);
+  sites_.run_for(8s);
+  EXPECT_THAT(sites_.get_promotions(), testing::IsEmpty());
+  EXPECT_FAILOVER_OK(sites_.repair_sites());
+}
+
 // Neither the standby nor the observer gets the view that follows the release.
 TEST_F(FailoverTest, StandbyThatHasReleasedTheTermRefusesTheObserver) {
   cut_link(sites_.list_hosts(0), sites_.list_observer_hosts());
@@ -140,6 +204,29 @@ TEST_F(FailoverTest, StandbyThatHasReleasedTheTermRefusesTheObserver) {
   expect_no_interruption();
   EXPECT_THAT(sites_.get_failover_error(), testing::HasSubstr("the standby has released"));
   is_cutting_ = false;
+  EXPECT_FAILOVER_OK(sites_.repair_sites());
+}
+
+TEST_F(FailoverTest, StandbyProtectsAgainAfterAFailoverThatWasGivenUp) {
+  abandon_failover_after_freeze();
+  reconnect_primary();
+  EXPECT_EQ(count_frozen_processes(), 0);
+  EXPECT_FAILOVER_OK(sites_.wait_until_protected());
+  EXPECT_FAILOVER_OK(sites_.wait_until_armed());
+  sites_.cut_power(0);
+  EXPECT_LT(expect_failover_within(7s), 1s);
+}
+
+TEST_F(FailoverTest, ReleaseOfTheTermKeepsThePromisesToAnOperator) {
+  abandon_failover_after_freeze();
+  SiteClient& standby = sites_.get_site_client(1);
+  const SiteReplies replies = standby.query_processes();
+  const PreparePromotion command{replies.find_standby()->pairing, std::uint64_t{100} << 32};
+  EXPECT_FAILOVER_OK(
+      standby.send_command(replies.list_answering_nodes(), command, 1s).check_all_answered());
+  reconnect_primary();
+  EXPECT_GT(count_commits_during(1s), 0U);
+  EXPECT_EQ(count_frozen_processes(), 3);
   EXPECT_FAILOVER_OK(sites_.repair_sites());
 }
 
