@@ -87,9 +87,8 @@ Status read_subscription(const SubscriptionOptions& options) {
       continue;
     }
     TESSDB_RETURN_IF_ERROR(writer.write_batch(*batch));
-    if (!options.keeps_position && !position &&
-        (!batch->is_empty() || pump.is_acknowledgement_due())) {
-      TESSDB_RETURN_IF_ERROR(pump.acknowledge_batch(*batch));
+    if (!options.keeps_position && !position) {
+      TESSDB_RETURN_IF_ERROR(pump.acknowledge_in_background(*batch));
     }
   }
   return pump.wait_for_durable_position();

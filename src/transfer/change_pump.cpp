@@ -131,11 +131,34 @@ Status ChangePump::acknowledge_batch(const ChangeBatch& batch) {
   return status.is_ok() ? status : tolerate_outage(status);
 }
 
+Status ChangePump::acknowledge_in_background(const ChangeBatch& batch) {
+  acknowledged_batch_ = batch;
+  needs_acknowledgement_ |= !batch.is_empty() || is_acknowledgement_due();
+  if (running_acknowledgement_.valid()) {
+    if (running_acknowledgement_.wait_for(0s) != std::future_status::ready) {
+      return {};
+    }
+    const Status status = running_acknowledgement_.get();
+    TESSDB_RETURN_IF_ERROR(status.is_ok() ? status : tolerate_outage(status));
+  }
+  if (std::exchange(needs_acknowledgement_, false)) {
+    acknowledgement_time_ = std::chrono::steady_clock::now();
+    const auto promise = std::make_shared<std::promise<Status>>();
+    running_acknowledgement_ = promise->get_future();
+    client_.acknowledge_changes_async(
+        batch, [promise](const Status& status) { promise->set_value(status); });
+  }
+  return {};
+}
+
 Status ChangePump::wait_for_durable_position() {
+  if (running_acknowledgement_.valid()) {
+    running_acknowledgement_.wait();
+  }
   if (!acknowledged_batch_) {
     return {};
   }
-  // The repetition has an effect only after an outage or a cluster recovery.
+  // The last acknowledgement may be of an earlier batch, or lost to an outage or a recovery.
   TESSDB_RETURN_IF_ERROR(client_.acknowledge_changes(*acknowledged_batch_));
   TESSDB_ASSIGN_OR_RETURN(epoch, fetch_position_epoch(client_));
   return client_.wait_until_durable(epoch);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <future>
 
 #include "common/time.h"
 #include "tessdb/client.h"
@@ -34,6 +35,9 @@ class ChangePump {
   [[nodiscard]] bool is_acknowledgement_due() const;
   // A pump that follows only reports an outage, because a later call makes up for this one.
   Status acknowledge_batch(const ChangeBatch& batch);
+  // Call it for each batch. It waits for no round trip, which can take longer than an epoch, so one
+  // acknowledgement may cover several batches. An error is that of an earlier one.
+  Status acknowledge_in_background(const ChangeBatch& batch);
   // Returns an error if a power loss has undone the last acknowledgement, or still can.
   Status wait_for_durable_position();
 
@@ -48,6 +52,8 @@ class ChangePump {
   std::optional<Epoch> last_epoch_;
   TimePoint acknowledgement_time_;
   std::optional<ChangeBatch> acknowledged_batch_;
+  std::future<Status> running_acknowledgement_;
+  bool needs_acknowledgement_ = false;
 };
 
 }  // namespace tessdb::transfer
