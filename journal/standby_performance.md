@@ -31,9 +31,32 @@ decoding and encoding of deltas, at 1 to 2% each. Each partition is read in each
 - Wrong guess: that each partition's read scans the entries of all others. A node read 2.4 times what it wrote, the verification of checkpoints included.
 - Each read also decoded the previous entry again, to compare a term. It no longer does; the noise of the host hid the gain (11.9 and 13.4 µs before, 10.8 after).
 
+## On a quiet machine
+
+```sh
+scripts/benchmark_standby.sh --nodes 12 --subscribers 500000 --workload WORKLOAD --round-trip-ms 40 --measure \
+  latency latency latency switchover switchover switchover protection protection protection
+```
+
+One AMD EPYC machine with 32 cores and one disk, 16 cores for each site, 125,000 tx/s, a release build without a profile, runs of 30 s. A time limit ended both commands
+in their third `protection` trial, so the final `bench verify` did not run. The ledger check of each switchover passed.
+
+| Figure | Target | `telco` | `charging` |
+|---|---|---|---|
+| Request p99 without a standby and a consumer, ms | | 0.83, 0.82, 0.83 | 1.54, 1.58, 1.64 |
+| With both | +10% | 0.86, **0.91**, 0.86 | **2.21, 2.21, 2.29** |
+| CPU time of the nodes' other threads than workers, µs/tx, without / with | | 3.3 / 5.0 to 5.6 | 4.1 to 4.4 / 9.2 to 9.6 |
+| Time until protected, p99, ms | 400 | 216, 216 | 214, 349 |
+| Longest request of each switchover, s; none failed | 2 | 1.02, 1.12, 0.91, 0.92, 1.01, 1.09 | 1.29, 1.26, 1.77, 1.25, 1.51, 1.11 |
+| From the end of an epoch to the consumer's last line, p99, s | 0.6 | **3.1, 3.1, 3.1** | **3.5, 4.3, 4.2** |
+
+The last row was a bug. `subscription read` waited for its acknowledgement after each epoch, and that round trip was longer than the epoch. Once it was a second behind, the nodes
+also read its log from their disks, so the first three rows include that. With acknowledgements in the background, the delay was 226 ms at p50 and 266 ms at p99 (`charging`, two nodes, one run of 14 s on a busy host).
+
+The profile of that run has no single cost left: the control thread takes half of the time outside the workers, a third of it in `send`, which on one host includes the receiver's
+side. Workers and the generator occupy most of a site's 16 cores, and all nodes answer their readers in the same millisecond of each epoch. That these bursts preempt workers is a guess.
+
 ## Next
 
-- The rise of the request p99 is not within 10% in any quiet run: 0.77 to 1.02 ms, and 1.3 to 2.5 ms at twice the rate before these changes. Worker and reader threads share five cores there.
-  Replies now come from the log lane's memory ([subscriptions.md](subscriptions.md#the-cost-at-the-nodes)), which has not been measured with a standby.
-- Two of four runs had a protection delay near 450 ms in their slowest of 128 samples. The cause is unknown; other programs wrote to the same disk.
+- `charging` sends each byte of its log three times: to both replicas of the standby, and to the consumer. One reader for each group of the standby would save a third.
 - A promotion after silence takes 4.5 s: 1 s to query the primary and 3.2 s for its lease.
