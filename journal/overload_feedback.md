@@ -105,6 +105,20 @@ In the simulator, one of six workers was three times as slow at half of the clus
 
 Transactions that do not need its group now have no error and take under 100 ms. The scenario test has a worker that is twice as slow, at 70% of the capacity, and requires a lag of 1 s.
 
+## 4. Retries of refused writes
+
+On 96 machines, `charging` at 250,000 tx/s stalled for 10 s at a time. Once the durable epoch lagged or a group was silent, all writes were refused, and each was sent about 12 times. A node refused 19,600
+requests a second where 2,600 were offered, which kept the hosts saturated. The suspension of retries needs 256 pending requests for one partition, and these clients had a few for each of 768.
+
+| Option | Verdict |
+|---|---|
+| A longer backoff | Not built. A young request would still be sent seven times in its first 100 ms, and all would be late after the end |
+| The retry budget of `overloaded` | Not built. It fails requests that a failover only delays |
+| Hold new writes too | Not built. They cost no more than the offered load, and they show the end of the refusals at once |
+| **After 100 ms of refusals by one node, hold its refused writes, and release two for each accepted one** | Chosen. One retry in 50 ms probes the node |
+
+In a unit test, 200 writes that arrive during 2 s of refusals are sent fewer than three times each. Suspended partitions now share 8,000 probes a second, instead of having 1,000 each.
+
 ## What remains
 
 A cluster whose disks are the limit refuses writes as `not_serving`. Clients keep those for their whole timeout, so their backlog outlasts the overload by seconds.

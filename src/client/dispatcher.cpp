@@ -311,6 +311,10 @@ void Dispatcher::handle_answer(const Message& message) {
     return;
   }
   retry_budget_ = std::min(retry_budget_ + 1, kMaxRetryBudget);
+  if (slot->request->target.is_write) {
+    retries_.record_accepted_write(
+        message.sender.node, [this](RequestId id) { return find_unsent_slot(id) != nullptr; });
+  }
   const std::unique_ptr<Request> owned_request = std::move(slot->owned_request);
   release_answered_slot(*slot).handle_reply(message);
 }
@@ -408,14 +412,16 @@ void Dispatcher::schedule_retry(Slot& slot, const Refusal& refusal) {
   mark_waiting(slot);
   slot.last_refusal = std::make_unique<Refusal>(refusal);
   const RetryQueue::Retry retry = create_retry(slot);
+  context_.count_event("client_retries_total", "Requests retried after a transient refusal");
   // An overloaded partition accepts some retries, so retry_budget_ limits those instead.
   if (refusal.reason != RefusalReason::kOverloaded &&
       get_load(slot.partition).request_count > kMaxIndependentRetryCount) {
     retries_.suspend_retry(slot.partition, retry);
+  } else if (refusal.reason == RefusalReason::kNotServing && slot.request->target.is_write) {
+    retries_.add_refused_write(slot.route.link->endpoint.node, retry, context_.now);
   } else {
     retries_.add_retry(retry);
   }
-  context_.count_event("client_retries_total", "Requests retried after a transient refusal");
 }
 
 void Dispatcher::poll() {

@@ -445,6 +445,29 @@ TEST_F(FailoverTest, ProbesARefusingPartitionInsteadOfResendingEveryWrite) {
   EXPECT_EQ(get_codes(), std::vector(kWriteCount, ErrorCode::kOk));
 }
 
+TEST_F(FailoverTest, HoldsWritesWhileTheirNodeRefusesThemAndReleasesThemAfterwards) {
+  constexpr std::size_t kWriteCount = 200;
+  std::size_t refusal_count = 0;
+  for (std::size_t index = 0; index < 5 * kWriteCount; ++index) {
+    if (index % 5 == 0) {
+      start(debit_);
+    }
+    run_for(2ms);
+    for (const Send& send : take_messages<ExecuteRequest>()) {
+      refuse(send, RefusalReason::kNotServing);
+      ++refusal_count;
+    }
+  }
+  EXPECT_LT(refusal_count, 3 * kWriteCount);
+  for (int millisecond = 0; millisecond < 220; ++millisecond) {
+    run_for(1ms);
+    for (const Send& send : take_messages<ExecuteRequest>()) {
+      commit(send);
+    }
+  }
+  EXPECT_EQ(get_codes(), std::vector(kWriteCount, ErrorCode::kOk));
+}
+
 TEST_F(FailoverTest, RepeatsALargeRequestOfLowPriorityRarely) {
   Program program;
   program.update("account", {parameter(0)}).abort_unless(!is_distinct(parameter(1), parameter(1)));
