@@ -62,7 +62,11 @@ and acknowledgement delay, as in a bulk load to a slow backup. A required follow
 ## Moves during a shared load
 
 On 48 machines, 19 partitions moved after a load by several processes had begun. The first ones left the lowest groups. Each loader sent its last batches in the order of the partitions, and a slow load changes
-the total size by less than the 5% that postpones moves. Such loaders now shuffle that order. The cause is inferred from the log, and the change has not run there.
+the total size by less than the 5% that postpones moves. Such loaders now shuffle that order. The cause is inferred from the log.
+
+Partitions still moved during loads on 96 machines. The loaders buffer hundreds of MB for a slow group, so it lags behind, looks emptiest and receives partitions. After 80 s of a constant load, the total changes by less than 5%.
+A lower threshold for all moves would postpone a resize under ordinary writes. So growth above 0.5% postpones only the moves that do not even out the partition counts, and none from a group that is 85% full.
+This has run only in tests.
 
 ## Small views on a slow link
 

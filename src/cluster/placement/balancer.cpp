@@ -68,6 +68,7 @@ class Balancer {
     std::uint64_t memory_limit = std::numeric_limits<std::uint64_t>::max();
     double bytes = 0;
     double weight = 0;
+    std::int64_t partition_count = 0;
     std::uint32_t move_count = 0;
   };
 
@@ -100,6 +101,7 @@ class Balancer {
 
   void add_partition(PartitionId partition, int sign) {
     primary_counts_[get_worker(partition)] += sign;
+    get_group(partition).partition_count += sign;
     get_group(partition).bytes += sign * get_bytes(partition);
     get_group(partition).weight += sign * get_weight(partition);
   }
@@ -150,6 +152,15 @@ class Balancer {
     return is_target_empty ? source_weight > weight + kBasePartitionBytes / 2
                            : (target_weight + (1 + kMemoryMargin) * weight) / target.worker_count <
                                  source_weight / source.worker_count;
+  }
+
+  // Growth postpones a move, unless the source is nearly full or the partition counts justify it.
+  [[nodiscard]] bool is_postponed(const Group& source, const Group& target) const {
+    return load_.is_growing &&
+           source.bytes <= kMaxMemoryShare * static_cast<double>(source.memory_limit) &&
+           target.partition_count > 0 &&
+           (target.partition_count + 1) * source.worker_count >=
+               source.partition_count * target.worker_count;
   }
 
   NodeId choose_primary(const Group& group, PartitionId partition) {
@@ -210,7 +221,7 @@ class Balancer {
       return group.members.empty() && group.weight >= kBasePartitionBytes / 2;
     };
     if (!can_start_moves(source, 1) || !can_start_moves(target, 1) ||
-        std::ranges::any_of(groups_, is_retiring)) {
+        is_postponed(source, target) || std::ranges::any_of(groups_, is_retiring)) {
       return false;
     }
     std::optional<PlacementChange> best;

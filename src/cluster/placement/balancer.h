@@ -17,6 +17,8 @@ struct ClusterLoad {
   std::vector<std::uint64_t> memory_limits;  // Indexed by NodeId; 0 if unknown.
   std::map<NodeId, CpuShortage> cpu_shortages;
   bool are_sizes_steady = true;  // Otherwise no partition moves.
+  // A slow group lags behind in a long load, so it only seems to hold less than the others.
+  bool is_growing = false;
 };
 
 // Counts for each partition, so that small databases are spread by partition count.

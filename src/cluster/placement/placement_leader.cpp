@@ -12,15 +12,19 @@ namespace {
 constexpr std::size_t kSampleCount = 5;
 
 // Nodes report at different times, so their sizes cannot be compared during a bulk load.
-bool are_sizes_steady(const std::vector<std::deque<PartitionLoad>>& partitions) {
-  constexpr double kMaxChange = 0.05;
+constexpr double kMaxSteadyChange = 0.05;
+// A load at a constant rate exceeds this for its first 800 load intervals.
+constexpr double kMinGrowth = 0.005;
+
+// Returns the relative change of the total size from the oldest samples to the newest.
+double compute_growth(const std::vector<std::deque<PartitionLoad>>& partitions) {
   double first_bytes = 0;
   double last_bytes = 0;
   for (const std::deque<PartitionLoad>& samples : partitions) {
     first_bytes += kBasePartitionBytes + static_cast<double>(samples.front().bytes);
     last_bytes += kBasePartitionBytes + static_cast<double>(samples.back().bytes);
   }
-  return std::abs(last_bytes - first_bytes) <= kMaxChange * last_bytes;
+  return (last_bytes - first_bytes) / last_bytes;
 }
 
 }  // namespace
@@ -79,9 +83,11 @@ const std::vector<PlacementChange>& PlacementLeader::plan_changes(const View& vi
   if (samples_.empty() || std::ranges::any_of(samples_, &std::deque<PartitionLoad>::empty)) {
     return changes_;
   }
+  const double growth = compute_growth(samples_);
   ClusterLoad load{.memory_limits = memory_limits_,
                    .cpu_shortages = cpu_shortages_,
-                   .are_sizes_steady = are_sizes_steady(samples_)};
+                   .are_sizes_steady = std::abs(growth) <= kMaxSteadyChange,
+                   .is_growing = growth > kMinGrowth};
   load.memory_limits.resize(view.topology.nodes.size());
   for (const std::deque<PartitionLoad>& samples : samples_) {
     load.partitions.push_back(samples.back());

@@ -103,6 +103,25 @@ TEST(BalancerTest, MovesPartitionsAwayFromALargeOne) {
   EXPECT_EQ(topology.list_partitions({0}).size(), 9);
 }
 
+TEST(BalancerTest, GrowthPostponesMovesToALaggingGroupUntilTheSourceIsNearlyFull) {
+  Topology topology = make_cluster(2);
+  ClusterLoad load = make_load(topology);
+  load.is_growing = true;
+  for (const PartitionId partition : topology.list_partitions({1})) {
+    load.partitions[partition.value].bytes = kPartitionBytes / 2;
+  }
+  EXPECT_EQ(balance_cluster(topology, load), 0);
+  load.memory_limits.assign(topology.nodes.size(), 13 * kPartitionBytes);
+  EXPECT_EQ(balance_cluster(topology, load), 1);
+}
+
+TEST(BalancerTest, GrowthDoesNotPostponeAResize) {
+  Topology topology = resize_cluster(make_cluster(6), 12);
+  ClusterLoad load = make_load(topology);
+  load.is_growing = true;
+  EXPECT_EQ(balance_cluster(topology, load), 36);
+}
+
 TEST(ReconfigurationTest, RefusesRowsThatDoNotFit) {
   const Topology topology = resize_cluster(make_cluster(3), 1);
   ClusterLoad load = make_load(topology);
