@@ -45,3 +45,16 @@ count, but applications rarely have that affinity.
 A thread starts at most 1,024 transactions between two polls and keeps at most 262,144 pending. It drops
 an arrival, as an error, if it is at that limit or has already used half of the arrival's timeout. So
 memory and run time are bounded at any offered rate, and no arrival is left out of the statistics.
+
+## 1,000 clients
+
+`benchmarks.many_clients --nodes 4 --workers 4 --subscribers 300000 --duration 8 --runs 1 --set security.tls_on_loopback=true` on 32 vCPUs of an AMD EPYC, without a profile, three runs. The generator had 8 threads.
+
+| `telco`, 250,000 tx/s | 8 clients | 1,000 clients | 8, while 1,000 connect in 1.3 s |
+|---|---|---|---|
+| Node CPU for each offered transaction, µs | 65.1 to 65.2 | 65.6 to 65.7 | |
+| p99, ms | 1.8 to 2.1 | 2,359 to 2,506, all of it send delay | 5.7 to 6.2 |
+| Errors; suspensions | 0 | 0, 133,668 and 150,781 | 0; 0 |
+
+The generator was the limit: a transaction of a small client costs it 35 to 45 µs, half of it in the kernel. It now takes up to 7/8 of the CPUs that the nodes leave. The nodes' CPU time says little, because their 16 workers
+fill their cores at either count, also without polling.

@@ -19,8 +19,14 @@ std::size_t choose_thread_count(const RunOptions& options) {
   const std::size_t usable_count =
       std::clamp<std::size_t>(std::ceil(options.load.get_peak_rate() / kMaxRatePerThread),
                               cpu_count - cpu_count / 4, cpu_count);
-  return has_many_clients(options) ? std::min<std::size_t>(std::ceil(8 * needed_count), cpu_count)
-                                   : std::min<std::size_t>(std::ceil(needed_count), usable_count);
+  if (has_many_clients(options)) {
+    // Without a list, the nodes are remote or are assumed to use half of the CPUs.
+    const std::size_t free_cpu_count =
+        options.load.cpus.empty() ? 2 * cpu_count : options.load.cpus.size();
+    return std::min<std::size_t>(std::ceil(8 * needed_count),
+                                 std::max(cpu_count, free_cpu_count - free_cpu_count / 8));
+  }
+  return std::min<std::size_t>(std::ceil(needed_count), usable_count);
 }
 
 Status connect_clients(const std::string& config_path, const RunOptions& options,
