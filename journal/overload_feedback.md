@@ -119,6 +119,13 @@ requests a second where 2,600 were offered, which kept the hosts saturated. The 
 
 In a unit test, 200 writes that arrive during 2 s of refusals are sent fewer than three times each. Suspended partitions now share 8,000 probes a second, instead of having 1,000 each.
 
+## 5. Status requests behind a slow backup
+
+The peer of a host that lost half of its CPU time sent 6,000 status requests a second. Each item of a partition waits for that partition's own backup, so all looked old, and each partition asked every other one. A check
+that finds an old item now samples the delay of a barrier, and twice that delay does not count toward an item's age.
+
+With one node stopped for 150 of every 200 ms, its peer sent 140 requests in 2 s before, and 20 after. With six slow hosts of 24, the simulated cluster sent 4,900 to 8,100 in 4 s before, and 3,200 to 4,100 after (six seeds). Latencies and errors did not change.
+
 ## What remains
 
 A cluster whose disks are the limit refuses writes as `not_serving`. Clients keep those for their whole timeout, so their backlog outlasts the overload by seconds.

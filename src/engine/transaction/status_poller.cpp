@@ -11,6 +11,7 @@ constexpr Duration kMinCheckInterval = 1ms;
 // The longest wait before a partition is asked, or asked again after a request without a reply.
 constexpr Duration kMaxStatusDelay = 250ms;
 constexpr int kRoundTripsUntilOld = 3;
+constexpr int kReplicationDelayFactor = 2;
 // Keeps long lists, such as those of the waiters for one key, below 1% of a worker's time.
 constexpr Duration kIntervalPerItem = 20us;
 // A check visits every item, so a backlog would otherwise slow the worker that must work it off.
@@ -80,6 +81,10 @@ void StatusPoller::handle_link_failure(NodeId node) {
 
 TimePoint StatusPoller::poll() {
   request_blocking_resolutions();
+  if (sample_barrier_ && *sample_barrier_ <= primary_.log.get_confirmed_barrier()) [[unlikely]] {
+    sample_barrier_.reset();
+    replication_delay_ = environment_.now - std::exchange(sample_time_, environment_.now);
+  }
   if (primary_.state.get_prepare_table().empty()) {
     marks_.clear();
     if (coordinator_.get_transaction_count() == 0 && !decisions_.has_deliveries()) {
@@ -134,6 +139,11 @@ void StatusPoller::check_items() {
       send_request(partition, draft);
     }
   }
+  if (std::exchange(has_old_items_, false) && !sample_barrier_) {
+    replication_delay_ = estimate_replication_delay();
+    sample_barrier_ = primary_.log.request_barrier();
+    sample_time_ = environment_.now;
+  }
   drafts_.clear();
 }
 
@@ -172,7 +182,9 @@ CommitStatusRequest* StatusPoller::find_request(PartitionId partition, TimePoint
   const bool is_overdue = is_urgent || start_time + min_age <= peer.flush_time;
   const Duration usual_delay =
       std::max(peer.round_trip, environment_.admission.get_transit_delay(partition));
-  const bool is_old = age >= std::min(kRoundTripsUntilOld * usual_delay, kMaxStatusDelay);
+  const Duration old_age = std::min(kRoundTripsUntilOld * usual_delay, kMaxStatusDelay);
+  has_old_items_ |= age >= old_age;
+  const bool is_old = age >= old_age + kReplicationDelayFactor * estimate_replication_delay();
   if ((!is_overdue && !is_old) || !can_send_request(partition)) {
     return nullptr;
   }
@@ -184,6 +196,12 @@ CommitStatusRequest* StatusPoller::find_request(PartitionId partition, TimePoint
       peer.last_request_time +
           std::min(environment_.now - std::max(start_time, peer.loss_time), kMaxStatusDelay) / 4;
   return is_overdue ? &draft.request : nullptr;
+}
+
+Duration StatusPoller::estimate_replication_delay() const {
+  const Duration elapsed = environment_.now - sample_time_;
+  return sample_barrier_ ? std::max(replication_delay_, elapsed)
+                         : std::max(replication_delay_ - elapsed, Duration());
 }
 
 bool StatusPoller::can_send_request(PartitionId partition) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "engine/transaction/coordinator/coordinator.h"
@@ -12,7 +13,9 @@ namespace tessdb {
 // slow partition gets fewer requests and not more.
 //
 // Age alone makes nothing overdue. An old item causes a request with empty lists, and is overdue if
-// it outlasts the reply, which has waited in the same queues.
+// it outlasts the reply, which has waited in the same queues. Every item also waits for this
+// partition's own backup, so that delay does not count: a slow backup would otherwise cause a
+// request to every other partition.
 class StatusPoller {
  public:
   StatusPoller(PrimaryPartition& primary, Coordinator& coordinator,
@@ -68,6 +71,8 @@ class StatusPoller {
   // or nullptr unless it is overdue. Unless it is urgent, that takes at least `min_age`.
   CommitStatusRequest* find_request(PartitionId partition, TimePoint start_time, Duration min_age,
                                     bool is_urgent);
+  // Returns the recent time until the ack set confirmed a barrier, or 0 without a recent sample.
+  [[nodiscard]] Duration estimate_replication_delay() const;
   [[nodiscard]] bool can_send_request(PartitionId partition) const;
   void send_request(PartitionId partition, Draft& draft);
   void schedule_early_check();
@@ -81,6 +86,10 @@ class StatusPoller {
   bool has_new_loss_ = false;  // Of any peer, since the last check.
   std::vector<LogMark> marks_;
   std::map<PartitionId, Draft> drafts_;  // Empty between checks.
+  bool has_old_items_ = false;  // In the running check. It then samples the replication delay.
+  std::optional<Barrier> sample_barrier_;     // Present until it is confirmed.
+  TimePoint sample_time_ = environment_.now;  // Of its request, and then of its confirmation.
+  Duration replication_delay_{};
   TimePoint last_check_time_ = TimePoint::min();
   TimePoint next_check_time_ = TimePoint::min();
 };

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "engine/transaction/transaction_messages.h"
 #include "protocol/local_messages.h"
 #include "testing/sim/charge_load.h"
 
@@ -143,6 +144,21 @@ TEST_F(StableOverloadScenarioTest, BacklogAtOneWorkerRefusesOnlyTheTransactionsT
   }
   EXPECT_EQ(simulation_.sum_counters()["forwarded_requests_total"], 0);
   simulation_.set_service_time(kSlowNode, kServiceTime);
+}
+
+TEST_F(StableOverloadScenarioTest, SlowBackupCausesFewStatusRequestsOfItsPeer) {
+  constexpr NodeId kSlowNode{3};
+  constexpr NodeId kPeer{4};
+  const auto request_count = std::make_shared<int>();
+  simulation_.add_observer([request_count, kPeer](const FrameEvent& event) {
+    *request_count +=
+        event.sender.node == kPeer && event.frame.type == CommitStatusRequest::kType ? 1 : 0;
+  });
+  for (int index = 0; index < 10; ++index) {
+    simulation_.pause_process(kSlowNode, 150ms, PauseKind::kDescheduled);
+    EXPECT_TRUE(offer_load(kCapacity / 4, 200ms).error_counts.empty());
+  }
+  EXPECT_LE(*request_count, 60);
 }
 
 TEST_F(OverloadScenarioTest, PausesInTurnCauseNoError) {
