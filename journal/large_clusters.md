@@ -36,6 +36,7 @@ Cells are the longest latency in ms. The simulator notices a kill at once, and a
   58 ms, the busiest node sent 440,000 guard frames a second. The interval now follows the probes of the last round. The last row does not separate this change from the views.
 - **The arbitrator** scanned all of its logs for each probe, and now looks up those of one group. Its worker still polls every log in each iteration, and took 13 to 53 ms for
   the iterations that opened 768 logs. Its capacity under load with a rack down was not measured.
+- **The kill's target of twice the stall of 24 nodes is out of reach of the failover.** On a busy machine, the longest latency was 1.1 and 4.4 ms without any fault, and 1.9 and 11.0 ms with a kill. The rounds through sections set that floor.
 - **Operations on all partitions** were not changed. Two tables were created within 100 ms each, without load. They were not measured under load.
 
 ## Packets for each transaction

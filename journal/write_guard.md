@@ -76,6 +76,30 @@ to 7.0, 7.1 and 7.0, which is 2.4 reads, and its p99 from 18 to 22 ms to 13 to 1
 - **What remains:** without busy clients, a collector exchanges two packets with each node in each half round trip, for each worker index. The workers of a node could
   share their requests and rounds, which would divide that by their number, at the price of two more hops between threads.
 
+## Uneven machines
+
+`scale_benchmark --nodes 24 --round-trip-ms 2 --warm-up 2 --duration 4 --timeout-ms 1000 --rate 16000 --frame-us 60 --steal 0.08 --slow-nodes 4 --slow-steal 0.7 --steal-ms 60` reproduces
+[STR12](bugs/STR12.md). Parts of the system were disabled in turn. The guard mattered most: without it, the median of transactions that need no slow group fell from 67-95 to 9-10 ms, and they had no error (three seeds).
+Its frames saturate the collectors, and every write waits while both nodes of any group are stopped. Never pausing client input, accepting writes while a group is silent, rarer status requests and a longer `flap_window` changed nothing measurable.
+
+Workers also fell back to their own rounds whenever a group was silent, which cannot help. On 96 machines each node did so 680 times a second. A worker now waits up to 100 ms longer while a collector still sends to it, and its
+fallbacks are three collector delays and congestion intervals apart.
+
+| Seeds 1 to 12 | Errors of 768,000 | ... without a slow group | Fallbacks, median run |
+|---|---|---|---|
+| Before | 39,560 | 1,061 | 17,204 |
+| **Both limits** | 45,552 | 1,359 | 150 |
+| Fallback rounds 70 ms apart | 29,368 | 1,042 | 13,150 |
+| Similar limits, and no collector in a group with witnesses or among those | 25,205 | 899 | 600 |
+| Collector rounds 9 ms apart | 37,912 | 1,043 | 15,678 |
+| Requests 9.6 ms apart | 45,257 | 1,959 | 15,926 |
+| `guard_interval_per_node` of 400 µs; of 800 µs | 20,737; 26,181 | 539; 854 | 12,546; 21,412 |
+
+Single seeds range from 400 to 7,000 errors, so most of these differences may be noise. **The limits remove the fallbacks but no errors in the simulator,** which charges nothing for sends or for control threads. They are kept for real hosts,
+where a fallback round costs up to two packets to every node. On hosts with costly packets, a higher `guard_interval_per_node` is the best lead: without faults, 400 µs left the median at 25 ms.
+
+Keeping the rounds' overlap above 8 ms, and a mean that ignores outliers, both raised the fallbacks and the errors of healthy groups (three seeds).
+
 ## Stalls
 
 Same passes, at 250,000 `telco` tx/s, in ms. No request failed.

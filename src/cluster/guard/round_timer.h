@@ -36,8 +36,9 @@ class RoundTimer {
   [[nodiscard]] TimePoint get_fixed_deadline(Duration timeout) const {
     return is_idle() ? kNever : starts_.front().time + timeout;
   }
-  [[nodiscard]] TimePoint get_deadline(Duration timeout) const {
-    return get_fixed_deadline(timeout + 3 * mean_);
+  [[nodiscard]] Duration get_timeout(Duration min_timeout) const { return min_timeout + 3 * mean_; }
+  [[nodiscard]] TimePoint get_deadline(Duration min_timeout) const {
+    return get_fixed_deadline(get_timeout(min_timeout));
   }
   // Returns the time between two starts that keeps at most about `depth` in flight.
   [[nodiscard]] Duration get_interval(Duration min_interval, int depth) const {

@@ -15,6 +15,11 @@ constexpr int kRequestsPerRoundTrip = 2;
 // After the longer of these times without an answer, a worker probes all groups itself.
 constexpr Duration kMinCollectorTimeout = 10ms;
 constexpr Duration kCollectorTimeoutPerNode = 400us;
+// A collector that still sends probably waits for a silent group. If all workers then probed all
+// nodes, their packets would delay that group further.
+constexpr Duration kMaxActiveCollectorDelay = 100ms;
+// Between two fallbacks, as a multiple of the collectors' delay and of the congestion interval.
+constexpr int kFallbackIntervalPerDelay = 3;
 
 }  // namespace
 
@@ -96,7 +101,10 @@ bool WriteGuard::handle_message(const Message& message,
                                 const std::function<bool(GroupId)>& can_seal, TimePoint now) {
   if (answer_guard_probe(context_.transport, message, can_seal)) {
     for (Peer& peer : peers_) {
-      peer.has_queued_echo |= peer.worker == message.sender;
+      if (peer.worker == message.sender) {
+        peer.has_queued_echo = true;
+        collector_contact_time_ = peer.collector_incarnation ? now : collector_contact_time_;
+      }
     }
     return true;
   }
@@ -133,6 +141,7 @@ void WriteGuard::handle_answer(const Message& message, const GuardAnswer& answer
   }
   if (peer->collector_incarnation == message.incarnation && answer.view == view_) {
     progress_.raise_to(answer.progress);
+    collector_contact_time_ = now;
     const bool awaits_round = answer.progress.live < peer->sent_request.number;
     collector_timer_.record_completion(
         awaits_round ? answer.progress.get_minimum() : answer.progress.connected, now);
@@ -186,6 +195,14 @@ TimePoint WriteGuard::get_receipt_deadline(TimePoint now) const {
       std::clamp(3 * leader->receipt_timer.get_mean(), kMinReceiptTimeout, max_timeout));
 }
 
+TimePoint WriteGuard::get_fallback_time() const {
+  const TimePoint silence_deadline =
+      std::min(collector_contact_time_ + collector_timer_.get_timeout(collector_timeout_),
+               collector_timer_.get_deadline(collector_timeout_ + kMaxActiveCollectorDelay));
+  return std::max(
+      {collector_timer_.get_deadline(collector_timeout_), silence_deadline, next_fallback_time_});
+}
+
 TimePoint WriteGuard::send_requests(TimePoint now) {
   const GuardNumber receipt_number =
       needed_.connected > progress_.connected ? needed_.connected : 0;
@@ -204,10 +221,13 @@ TimePoint WriteGuard::send_requests(TimePoint now) {
     return deadline;
   }
   if (!always_probes_) {
-    if (const TimePoint time = collector_timer_.get_deadline(collector_timeout_); now < time) {
+    if (const TimePoint time = get_fallback_time(); now < time) {
       return std::min(deadline, time);
     }
     fallback_counter_.add();
+    next_fallback_time_ =
+        now + kFallbackIntervalPerDelay *
+                  (collector_timer_.get_mean() + context_.transport.get_congestion_interval());
   }
   own_coverage_.bind_request(needed_.connected, prober_.request_round(GuardScope::kCluster));
   return deadline;

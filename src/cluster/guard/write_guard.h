@@ -74,6 +74,8 @@ class WriteGuard {
   void apply_rounds();
   void probe_if_writes_are_rare(TimePoint now);
   [[nodiscard]] TimePoint get_receipt_deadline(TimePoint now) const;
+  // Returns the time from which this worker probes the groups instead of the collectors.
+  [[nodiscard]] TimePoint get_fallback_time() const;
   TimePoint send_requests(TimePoint now);
   // The arguments are the numbers that need a round and a receipt, or 0.
   TimePoint send_to_peers(GuardNumber round_number, GuardNumber receipt_number, TimePoint now);
@@ -109,6 +111,8 @@ class WriteGuard {
   // Other evidence does not stop this and Peer::receipt_timer, so a silent peer stays late until it
   // answers.
   RoundTimer collector_timer_;
+  TimePoint collector_contact_time_ = TimePoint::min();  // Of the last probe or answer of either.
+  TimePoint next_fallback_time_ = TimePoint::min();
 };
 
 }  // namespace tessdb
