@@ -1,5 +1,7 @@
 #include "benchmarks/bench/table_checks.h"
 
+#include <functional>
+
 #include "benchmarks/bench/call_window.h"
 
 namespace tessdb::bench {
@@ -30,15 +32,23 @@ Status check_unique_index(Client& client, const std::string& table,
       .returning_columns({primary_key_column});
   const PreparedTransaction lookup(program);
   CallWindow window(client, 8192);
-  const auto look_up_row = [&](std::span<const ValueView> row) {
-    window.begin_call();
-    client.execute_async(
-        lookup, {row[1]}, {}, [&window, key = row[0].get_int64()](const TransactionResult& result) {
+  // The rows of a page are in one partition, whose worker can refuse so many lookups at once.
+  const std::function<void(std::int64_t, const Value&)> send_lookup =
+      [&](std::int64_t key, const Value& unique_value) {
+        const auto check_result = [&, key, unique_value](const TransactionResult& result) {
+          if (result.get_code() == ErrorCode::kOverloaded) {
+            return send_lookup(key, unique_value);
+          }
           window.end_call(result.is_ok()
                               ? check_invariant(result[0].get_value(0) == key,
                                                 "the unique key of row {} does not find it", key)
                               : result.get_status());
-        });
+        };
+        client.execute_async(lookup, {unique_value}, {}, check_result);
+      };
+  const auto look_up_row = [&](std::span<const ValueView> row) {
+    window.begin_call();
+    send_lookup(row[0].get_int64(), Value(row[1]));
   };
   const RowScan table_scan{table, {primary_key_column, unique_key}, look_up_row};
   ScanQuery index_query;
