@@ -156,3 +156,31 @@ sent under 25 MB/s while others sent 100.
 
 A loader kept two batches of up to 1 MiB in flight for each partition, which is 768 MB. Heartbeats waited behind them, each suspension added the traffic of two witnesses, and each refusal or new view
 made the loader send its batches again. **A wrong guess:** longer timeouts and fewer loaders would be enough.
+
+### Second attempt: the data fits, but the rate is missed by far
+
+96 hosts of 4 cores with two workers and TLS, and 16 generators. The build was 4ba51152 with `-O2` and no profile, which has the [loader's window](bulk_transfer.md). The hypervisor withheld 10% from the
+median host and 55 to 70% from about a dozen. The bare round trip under load was 13 to 15 ms at p50 and 140 ms at p99. Each figure is one run.
+
+With default settings, 8 loaders stored 45,000 devices a second and caused 229 views in 50 s. A batch with a unique key is a transaction in up to all partitions, so its latency kept the window at
+its minimum. The runs below had a minimum of 3 MiB, and these settings: `min_suspicion_timeout` and `slow_node_delay` 300 ms, `descheduled_worker_timeout` 1 s, and `exclusion_timeout`,
+`control_timeout` and `connect_timeout` 2 s.
+
+| Step | Result |
+|---|---|
+| Load of 100 million devices by 16 processes | 783 s. Each node holds 4,230 MiB, and its directory has 4.4 to 5.3 GB. The balancer moved partitions throughout |
+| 1,000,000 tx/s for 20 s, timeout 2 s | **255,000 completed a second; 18.2 million errors** |
+| 250,000 tx/s for 20 s, timeout 2 s | **124,000 completed a second; 2.6 million errors** |
+| 100,000 tx/s for 240 s, with a kill, a pause of 1 s and a replaced host | **1.05 million errors (4.4%);** p50 131 ms. They began before the first fault. None came in the last 120 s, after the slowest host was destroyed |
+| Restart of the killed node from its disk, under that load | 15 s |
+| Copy to the new host, under that load | 28 s |
+| SIGKILL of all processes at 100,000 tx/s, without `/dev/shm` and the page cache | All served again after about 15 s, from the last durable epoch that `status` had shown. The disks kept unsynced writes, so this was no power loss |
+| `bench verify` after that | The four checks of money and the comparison of replicas passed in 93 s. **The check of the unique index did not complete:** a refused lookup failed it (fixed), and in a second run its scan restarted twice in 11 minutes ([OPS170](bugs/OPS170.md)) |
+
+No answer was wrong. A node of 96 completed 2,700 tx/s, against 23,000 for a node of 6 on earlier, better hosts. Clusters of 6 did not run on these.
+
+**One slow group stops all writes, and the refusals keep it slow.** Once the durable epoch is 5 s old, every node refuses writes. The clients repeated each about 12 times, so a node refused 19,600
+requests a second and made 13,400 socket writes, and the slow hosts got no relief. A client that holds refused writes completed 184,000 of 250,000 tx/s in 30 s, with a timeout of 5 s and one slow host fewer, so the
+runs do not compare well. The long `slow_node_delay` that the load needed also kept the slowest hosts from being suspended.
+
+In one more run at 250,000 tx/s, a promotion took 93 s: [STR14](bugs/STR14.md).

@@ -162,3 +162,23 @@ At 500,000 tx/s on the disk, a second's p99 was 1.6 to 3 ms while the disk kept 
 | **Why the last were last** | Packets queued at the hosts | The last host lost 34% of its CPU time |
 
 With pacing, workers wait a quarter of their time for a CPU while a third of the host is idle. The tunnel's threads probably share their cores; that was not tested.
+
+## 100 million devices on 96 machines (4ba51152)
+
+The data has its full size, but these hosts did not hold a quarter of the rate. [many_machines.md](many_machines.md) has the settings and the other runs.
+
+| | Load | `charging`, 250,000 tx/s offered for 20 s | Restart of all |
+|---|---|---|---|
+| **Took** | 783 s | 124,000 tx/s completed | About 15 s |
+| **Limit** | 150 s: 16 loaders send 210 GB at 90 MB/s each | All of it, in about 3 bare round trips of 15 ms | Not measured: reading 4.5 GB |
+| Half; 90%; last | Loaders: 761; 779; 783 s | In the server, p50: up to 131; 262; over 1,000 ms | Not recorded |
+| Typical request; slowest 1% | | 1,470; over 2,000 ms | |
+| Workers of the median host: busy; waiting for a CPU; waiting for messages | | 36; 23; 41% | |
+| The median host: user; kernel and tunnel; withheld; idle | About 8; 21; 18; 53% | 17; 35; 10; 38% | |
+| Disk busy | | 4% | |
+| **Why the last were last** | Each batch waits for all hosts, because of the unique key | The last host lost 62% of its CPU time and retransmitted 530 segments a second | |
+
+The hosts mostly waited for the slowest ones, and spent their busy time on refused requests. What stands in the way:
+
+- **The durable epoch needs every group,** so a group that cannot keep up stops all writes after 5 s. It would have to give up partitions within that time, or refuse only its own writes earlier.
+- **Packets.** A node of 96 has a link to every other, and few frames meet in one write. Routing in two levels is not built.
