@@ -56,5 +56,5 @@ memory and run time are bounded at any offered rate, and no arrival is left out 
 | p99, ms | 1.8 to 2.1 | 2,359 to 2,506, all of it send delay | 5.7 to 6.2 |
 | Errors; suspensions | 0 | 0, 133,668 and 150,781 | 0; 0 |
 
-The generator was the limit: a transaction of a small client costs it 35 to 45 µs, half of it in the kernel. It now takes up to 7/8 of the CPUs that the nodes leave. The nodes' CPU time says little, because their 16 workers
+The generator was the limit: a transaction of a small client costs it 35 to 45 µs, half of it in the kernel. It now takes up to 7/8 of the CPUs that the nodes leave, which has not been measured. The nodes' CPU time says little, because their 16 workers
 fill their cores at either count, also without polling.
