@@ -51,9 +51,20 @@ in their third `protection` trial, so the final `bench verify` did not run. The 
 | From the end of an epoch to the consumer's last line, p99, s | 0.6 | **3.1, 3.1, 3.1** | **3.5, 4.3, 4.2** |
 
 The last row was a bug. `subscription read` waited for its acknowledgement after each epoch, and that round trip was longer than the epoch. Once it was a second behind, the nodes
-also read its log from their disks, so the first three rows include that. With acknowledgements in the background, the delay was 226 ms at p50 and 266 ms at p99 (`charging`, two nodes, one run of 14 s on a busy host).
+also read its log from their disks, so the first three rows include that. With acknowledgements in the background, and `--measure latency latency latency protection`, `bench verify` passed:
 
-The profile of that run has no single cost left: the control thread takes half of the time outside the workers, a third of it in `send`, which on one host includes the receiver's
+| Figure | Target | `telco` | `charging` |
+|---|---|---|---|
+| Request p99 without a standby and a consumer, ms | | 0.85, 0.80, 0.82 | 1.54, 1.57, 1.38 |
+| With both | | 0.88, 0.95, 0.86 | 1.82, 1.93, 1.92 |
+| Rise, % | 10 | 3, **20**, 5 | **18, 23, 39** |
+| CPU time outside the workers, µs/tx, without / with | | 3.1 to 3.2 / 4.8 to 5.3 | 4.0 to 4.2 / 8.4 to 9.3 |
+| The consumer's delay, p50 / p99, ms | p99 600 | 234 / 478, 402, 431 | 241 / 446, **955, 893** |
+| Time until protected, p99, ms | 400 | 216 | 371 |
+
+The delay includes the first epochs, which wait for the consumer's start. The cause of its two misses was not traced.
+
+A profile of `charging` on two nodes has no single cost left: the control thread takes half of the time outside the workers, a third of it in `send`, which on one host includes the receiver's
 side. Workers and the generator occupy most of a site's 16 cores, and all nodes answer their readers in the same millisecond of each epoch. That these bursts preempt workers is a guess.
 
 ## Next
