@@ -4,7 +4,7 @@
 
 No target of the standby had a measurement. `benchmarks/standby.py` gives each site a network namespace and half of the cores, with a delay line between them.
 All figures here are from the check build on a host at a load of 60 to 280, most of them on ten reserved cores, with one disk for both sites. They are single short runs.
-[The performance page](../docs/performance.md#standby-site) has those at the reference rate.
+[The performance page](../docs/performance.md#standby-site-and-subscriptions) has those at the reference rate.
 
 ## What broke
 
