@@ -12,11 +12,12 @@ import pytest
 from fixtures.generate_fixture import read_rows
 from harness.bench import run_workload, verify_database
 from harness.programs import PROJECT_DIRECTORY
+from harness.sites import promote_standby, wait_until_following
 from harness.sql_servers import open_gateway
 from harness.waiting import wait_until
 
 FIXTURES = PROJECT_DIRECTORY / "tests/fixtures"
-NODE_COUNTS = {"0.1.0": 2, "0.2.0": 4, "0.3.0": 4, "0.4.0": 4}  # By release.
+NODE_COUNTS = {"0.1.0": 2, "0.2.0": 4, "0.3.0": 4, "0.4.0": 4, "0.5.0": 4}  # By release.
 
 
 def unpack_cluster(start_cluster, name, node_count, **options):
@@ -33,6 +34,10 @@ def start_from_archive(start_cluster, name, node_count=2, **options):
     status = cluster.get_status()
     assert status["active_version"] == status["arbitrator"]["max_version"] >= 5
     return cluster
+
+
+def read_expected_values(directory):
+    return json.loads((directory / "expected.json").read_text())
 
 
 def check_telco_tables(cluster):
@@ -101,7 +106,7 @@ def test_cluster_opens_a_log_with_two_generations(start_cluster):
 @pytest.mark.parametrize("release", NODE_COUNTS)
 def test_cluster_opens_tables_outcomes_and_users(start_cluster, release):
     cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNTS[release])
-    expected = json.loads((cluster.directory / "expected.json").read_text())
+    expected = read_expected_values(cluster.directory)
     check_outcomes(cluster, expected)
     check_telco_tables(cluster)
     with open_gateway(cluster) as gateway:
@@ -117,7 +122,7 @@ def test_cluster_opens_tables_outcomes_and_users(start_cluster, release):
 def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_cluster, release):
     cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNTS[release],
                                  settings={"durability.checkpoint_interval": "2s"})
-    expected = json.loads((cluster.directory / "expected.json").read_text())
+    expected = read_expected_values(cluster.directory)
     released_checkpoints = list(cluster.get_data_directory(1).glob("checkpoint-*"))
 
     def restart_all_processes():
@@ -145,7 +150,7 @@ def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_c
 @pytest.mark.parametrize("release", NODE_COUNTS)
 def test_backup_restores(cluster, tmp_path, release):
     shutil.unpack_archive(FIXTURES / f"release_{release}.tar.xz", tmp_path / "release")
-    expected = json.loads((tmp_path / "release/expected.json").read_text())
+    expected = read_expected_values(tmp_path / "release")
     cluster.run_command("restore", tmp_path / "release/full.backup")
     check_telco_tables(cluster)
     with open_gateway(cluster) as gateway:
@@ -153,22 +158,23 @@ def test_backup_restores(cluster, tmp_path, release):
         check_table_definitions(gateway, release)
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 @pytest.mark.parametrize("fault", ["crash", "rack_loss", "offline_group"])
 def test_crashed_cluster_recovers_the_same_rows_as_with_its_own_release(start_cluster, release,
                                                                         fault):
     cluster = start_from_archive(start_cluster, f"release_{release}_{fault}", node_count=6)
     with open_gateway(cluster) as gateway:
-        check_rows(gateway, json.loads((cluster.directory / "expected.json").read_text()))
+        check_rows(gateway, read_expected_values(cluster.directory))
     assert cluster.sum_metric("prepared_transactions") == cluster.sum_metric("locked_keys") == 0
     assert run_workload(cluster, 200, 0.5, "--workload", "charging")["error_count"] == 0
     assert set(verify_database(cluster)["charging"].values()) == {"passed"}
 
 
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
 @pytest.mark.parametrize("is_erased_before_start", [True, False])
-def test_absent_node_replaces_its_peer_from_released_witness_files(start_cluster,
+def test_absent_node_replaces_its_peer_from_released_witness_files(start_cluster, release,
                                                                    is_erased_before_start):
-    cluster = unpack_cluster(start_cluster, "release_0.4.0_absent_node", node_count=4)
+    cluster = unpack_cluster(start_cluster, f"release_{release}_absent_node", node_count=4)
     if is_erased_before_start:
         cluster.erase_disks(1)
         cluster.start_nodes(*cluster.process_ids)
@@ -182,7 +188,73 @@ def test_absent_node_replaces_its_peer_from_released_witness_files(start_cluster
         cluster.start_nodes(1, 2)
     cluster.wait_until_healthy()
     with open_gateway(cluster) as gateway:
-        check_rows(gateway, json.loads((cluster.directory / "expected.json").read_text()))
+        check_rows(gateway, read_expected_values(cluster.directory))
+
+
+def check_sql_objects(gateway):
+    with psycopg.connect(gateway.get_connection_string(), autocommit=True) as connection:
+        [(payment_id, total)] = connection.execute("SELECT * FROM pay(1, 100)")
+        assert payment_id > 1010 and payment_id % 10 == 0 and total == 112
+        [(customer_id,)] = connection.execute("INSERT INTO customer DEFAULT VALUES RETURNING id")
+        assert connection.execute("SELECT id FROM customer ORDER BY state").fetchall() == [
+            (customer_id,), (1,)]
+        connection.execute(f"CALL activate({customer_id})")
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute("INSERT INTO payment (customer_id, amount) VALUES (-1, 1)")
+        assert connection.execute("UPDATE band SET price = 6 RETURNING gross").fetchall() == [(12,)]
+        for price in (-1, 100):
+            with pytest.raises(psycopg.errors.CheckViolation):
+                connection.execute(f"UPDATE band SET price = {price}")
+        connection.execute("DELETE FROM customer WHERE state = 'active'")
+    assert read_rows(gateway, ["customer", "payment"]) == {"customer": [], "payment": []}
+
+
+def test_cluster_opens_sql_objects_privileges_and_subscriptions(start_cluster):
+    cluster = start_from_archive(start_cluster, "release_0.5.0_sql_objects")
+    expected = read_expected_values(cluster.directory)
+    changes = cluster.run_command("subscription", "read", "feed").stdout.splitlines()
+    assert len(changes) == len(expected["changes"]) >= 5
+    assert all(json.loads(change) in expected["changes"] for change in changes)
+    with open_gateway(cluster) as gateway:
+        check_rows(gateway, expected)
+        with psycopg.connect(gateway.get_connection_string(), user=expected["user"]["name"],
+                             password=expected["user"]["password"], autocommit=True) as connection:
+            connection.execute("SELECT pay(1, 0)")
+            assert connection.execute("SELECT total FROM customer").fetchall() == [(12,)]
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute("SELECT * FROM payment")
+        check_sql_objects(gateway)
+        cluster.run_command("archive", cluster.directory / "archive", "--once")
+
+
+@pytest.mark.parametrize("arguments", [["full.backup"], ["archive", "--until", "latest"]],
+                         ids=["backup", "archive"])
+def test_sql_objects_restore(cluster, tmp_path, arguments):
+    shutil.unpack_archive(FIXTURES / "release_0.5.0_sql_objects.tar.xz", tmp_path / "release")
+    cluster.run_command("restore", *arguments, cwd=tmp_path / "release")
+    with open_gateway(cluster) as gateway:
+        check_rows(gateway, read_expected_values(tmp_path / "release"))
+        check_sql_objects(gateway)
+
+
+def test_archive_restores_each_point(start_cluster, tmp_path):
+    shutil.unpack_archive(FIXTURES / "release_0.5.0_sql_objects.tar.xz", tmp_path / "release")
+    for epoch, rows in read_expected_values(tmp_path / "release")["rows_by_epoch"].items():
+        cluster = start_cluster(node_count=2)
+        cluster.run_command("restore", tmp_path / "release/archive", "--until", epoch)
+        with open_gateway(cluster) as gateway:
+            assert read_rows(gateway, rows) == rows
+
+
+def test_standby_is_promoted_with_all_protected_rows(start_cluster):
+    # In network namespaces, the stored loopback ports of its primary reach no other test.
+    cluster = unpack_cluster(start_cluster, "release_0.5.0_standby", 2, partitionable=True)
+    cluster.start_nodes(*cluster.process_ids)
+    wait_until_following(cluster)
+    promote_standby(cluster)
+    with open_gateway(cluster) as gateway:
+        check_rows(gateway, read_expected_values(cluster.directory))
+    assert set(verify_database(cluster)["charging"].values()) == {"passed"}
 
 
 def test_admin_logs_in_before_a_cluster_of_0_1_0_serves(start_cluster):
