@@ -43,6 +43,7 @@ void LogArchive::reset(LogPosition position) {
   end_ = position;
   discard_ids(std::exchange(increments_, {end_, end_}).ids);
   has_dropped_piece_ = false;
+  last_backfilled_lsn_ = 0;
 }
 
 LogArchive::Piece LogArchive::register_piece(LogPiece contents, LogPosition last) {
@@ -85,19 +86,17 @@ bool LogArchive::needs_piece() const {
 }
 
 LogPosition LogArchive::find_synced_end(bool includes_backfill) const {
-  for (const Lsn lsn : unsynced_lsns_) {
-    if (const Piece& piece = pieces_[find_piece_index(lsn)];
-        includes_backfill || !piece.is_backfilled) {
-      return piece.contents.base;
-    }
-  }
-  return increments_.synced_end;
+  const auto lsn =
+      includes_backfill ? unsynced_lsns_.begin() : unsynced_lsns_.upper_bound(last_backfilled_lsn_);
+  return lsn == unsynced_lsns_.end() ? increments_.synced_end
+                                     : pieces_[find_piece_index(*lsn)].contents.base;
 }
 
 void LogArchive::prepend_piece(LogPiece piece) {
   TESSDB_CHECK(piece.base < get_base());
   pieces_.push_front(register_piece(std::move(piece), get_base()));
   pieces_.front().is_backfilled = true;
+  last_backfilled_lsn_ = std::max(last_backfilled_lsn_, pieces_.front().last.lsn);
   backfilled_memory_bytes_ += pieces_.front().size;
 }
 

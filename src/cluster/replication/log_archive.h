@@ -148,6 +148,7 @@ class LogArchive {
   std::uint64_t total_bytes_ = 0;
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t backfilled_memory_bytes_ = 0;
+  Lsn last_backfilled_lsn_ = 0;  // The unsynced pieces up to it are backfilled, and no others.
   bool has_dropped_piece_ = false;
 
   // The first LSN of each piece that is in memory: of all, and of those before and after their
