@@ -1,6 +1,8 @@
 #include "cluster/node/process_exit.h"
 
+#include "cluster/replication/idle_marker.h"
 #include "cluster/replication/mirror_files.h"
+#include "cluster/replication/tail_mirror.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -10,17 +12,47 @@ void ProcessExit::start_exit(bool is_cluster_stop, TimePoint now) {
     return;
   }
   start_time_ = now;
-  // Such a process has neither answered nor acknowledged anything.
-  if (!membership_.is_ready()) {
-    return request_exit({});
+  is_cluster_stop_ = is_cluster_stop;
+  if (membership_.is_ready()) {
+    close_logs();
+  } else if (list_inherited_mirrors().empty()) {
+    request_exit({});  // Such a process has neither answered nor acknowledged anything.
   }
-  if (is_cluster_stop) {
+}
+
+void ProcessExit::close_logs() {
+  has_closed_logs_ = true;
+  if (is_cluster_stop_) {
     membership_.stop_voting();
   }
   for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
     context_.transport.send(get_worker_endpoint(context_.self.node, index),
-                            CloseLogs{is_cluster_stop});
+                            CloseLogs{is_cluster_stop_});
   }
+}
+
+std::vector<std::string> ProcessExit::list_inherited_mirrors() const {
+  if (context_.shared_memory == nullptr) {
+    return {};
+  }
+  Result<std::vector<std::string>> listed = context_.shared_memory->list_files();
+  std::vector<std::string> names = listed.is_ok() ? *std::move(listed) : std::vector<std::string>();
+  std::erase_if(names, [&](const std::string& name) {
+    return is_mirror_of(name, context_.incarnation) || is_idle_marker(name) ||
+           name.starts_with(format_mirror_name(context_.incarnation, ""));
+  });
+  return names;
+}
+
+// The arbitrator removes each mirror of a witness log once it has copied it to its disk.
+bool ProcessExit::has_unsaved_mirror() const {
+  const std::vector<std::string> names = list_inherited_mirrors();
+  if (context_.self.node != kArbitratorId) {
+    return is_restoring_ && membership_.get_exit_record().ends.is_mirrored && !names.empty();
+  }
+  return is_restoring_ && std::ranges::any_of(names, [](const std::string& name) {
+           return !name.starts_with(kMirrorFilePrefix);
+         });
 }
 
 bool ProcessExit::handle_message(const Message& message) {
@@ -39,6 +71,7 @@ void ProcessExit::add_log_ends(LogsClosed closed) {
   ends_.witnesses.merge(closed.ends.witnesses);
   ends_.views.merge(closed.ends.views);
   lacks_inherited_log_ |= closed.lacks_inherited_log;
+  is_restoring_ |= closed.is_restoring;
   if (++closed_worker_count_ == context_.get_worker_count()) {
     membership_.record_exit(make_exit_record());
   }
@@ -76,10 +109,20 @@ TimePoint ProcessExit::poll(TimePoint now) {
   if (!is_started() || is_requested_) {
     return kNever;
   }
+  if (!has_closed_logs_ && membership_.is_ready()) {
+    close_logs();
+  }
   const bool is_finished =
       saved_worker_count_ == context_.get_worker_count() && !membership_.is_saving_stop();
   if (!is_finished && now < get_deadline()) {
     return get_deadline();
+  }
+  if (is_finished && has_unsaved_mirror()) {
+    request_exit(Status(ErrorCode::kIoError,
+                        "the last records of the crashed predecessor are still only in shared "
+                        "memory, so this exit counts as a crash; start the process again before "
+                        "its host restarts"));
+    return kNever;
   }
   request_exit(is_finished && !has_failed_write_
                    ? Status()

@@ -65,6 +65,7 @@ struct LogsClosed {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 7);
   LogEnds ends;
   bool lacks_inherited_log = false;  // See WorkerReport.
+  bool is_restoring = false;         // The worker has not loaded all logs of its predecessor.
 };
 
 struct LogsSaved {

@@ -346,7 +346,9 @@ void ReplicationService::close_logs(const CloseLogs& request, TimePoint now) {
   is_closed_ = true;
   LogsClosed closed{{has_view() ? context_.view.get_generation() : 0}};
   closed.ends.views = context_.view_dependencies->get_views();
+  closed.is_restoring = !has_view() || context_.is_reading_witness_files || !stored_logs_.empty();
   for (const auto& replica : replicas_) {
+    closed.is_restoring |= replica->is_restoring();
     closed.lacks_inherited_log |= !replica->is_incoming() && replica->lacks_inherited_log();
     if (const std::optional<ReplicaLogEnd> end = replica->close_log(now)) {
       closed.ends.replicas[replica->get_partition()] = *end;

@@ -68,6 +68,34 @@ INSTANTIATE_TEST_SUITE_P(Replicas, CrashScenarioTest, testing::Values(2, 3),
 
 TEST_P(CrashScenarioTest, OneGroupCrashes) { expect_no_loss_after_crash_of_group(); }
 
+// An exit without an error promises that the host may restart.
+TEST_P(CrashScenarioTest, SuccessorsExitAtAnyTimeOfTheirRestore) {
+  start_cluster();
+  int failed_exit_count = 0;
+  get_simulation().set_exit_handler([&](NodeId node, const Status& status) {
+    if (status.is_ok()) {
+      get_simulation().cut_power(node);
+    } else {
+      ++failed_exit_count;
+    }
+  });
+  for (const Duration delay : {0ms, 2ms, 4ms, 6ms, 10ms, 20ms}) {
+    Call write = commit_volatile_write();
+    crash_nodes(get_group());
+    run_for(1s);
+    start_nodes(get_group());
+    run_for(delay);
+    for (const NodeId node : get_group()) {
+      cluster_->get_operator().send_exit_signal(node, /*is_repeated=*/true);
+    }
+    run_for(3s);
+    start_nodes(get_group());
+    expect_no_loss(write);
+    wait_until_healthy();
+  }
+  EXPECT_GT(failed_exit_count, 0);
+}
+
 TEST_P(CrashScenarioTest, OnlyGroupCrashes) {
   options_.shape.group_count = 1;
   options_.shape.worker_count = 2;
