@@ -175,7 +175,7 @@ its minimum. The runs below had a minimum of 3 MiB, and these settings: `min_sus
 | Restart of the killed node from its disk, under that load | 15 s |
 | Copy to the new host, under that load | 28 s |
 | SIGKILL of all processes at 100,000 tx/s, without `/dev/shm` and the page cache | All served again after about 15 s, from the last durable epoch that `status` had shown. The disks kept unsynced writes, so this was no power loss |
-| `bench verify` after that | The four checks of money and the comparison of replicas passed in 93 s. **The check of the unique index did not complete:** a refused lookup failed it (fixed), and in a second run its scan restarted twice in 11 minutes ([OPS170](bugs/OPS170.md)) |
+| `bench verify` after that | The four checks of money and the comparison of replicas passed in 93 s. **The check of the unique index did not complete:** a refused lookup failed it (fixed), and in a second run its scan restarted twice in 11 minutes ([OPS171](bugs/OPS171.md)) |
 
 No answer was wrong. A node of 96 completed 2,700 tx/s, against 23,000 for a node of 6 on earlier, better hosts. Clusters of 6 did not run on these.
 

@@ -1,5 +1,13 @@
-# OPS170: a scan of many minutes starts again and again (open, no test)
+# OPS170: a removed user writes after an absent rack takes over
 
-- **Seen** in `bench verify` of 100 million devices on 96 machines of uneven speed (4ba51152). The scan of the unique index restarted twice in 11 minutes with "partition N has no scan".
-- **Cause:** not traced. The balancer moved primaries every few seconds in that cluster, and a scan's snapshot exists only on the primary that opened it. `scan_idle_timeout` gives the same error.
-- `tessdb backup` and `export` use the same scans, and did not run at that size.
+- **Found by:** the tester of the clients (a model).
+- **Symptom:** one rack of 24 nodes was down during `tessdb user remove`, and then replaced the other rack. The removed user
+  committed 2 to 5 writes, about 1 s after the restart. It showed only on 2 cores.
+- **Cause:** after a view change, a node asked only the leader for the users, and the leader had been absent too. Only the
+  exchange with one more process each second reached the arbitrator.
+- **Fix:** while the arbitrator is a witness, every node also asks it after each view change, until it replies. That needs one
+  round trip, and a takeover needs several with the same process. The node does not wait for the reply explicitly.
+- **Twins:** a change was confirmed before that arbitrator had it. The command now waits for it.
+- **Cost:** one small message from each node for each view while a rack is absent.
+- **Test:** `UserReplicatorTest`; both cases fail without the fix. The tester's script showed the bug in 2 of 3 trials before
+  the fix and in none of 3 after it.
