@@ -174,3 +174,29 @@ The method of the last section: 32 cores, profile-guided builds, three alternati
 | Stall of a pause | 41.1, 47.1, 42.4 | 43.1, 41.7, 42.5 |
 
 The host was busy in the first two runs of 1446a4f and the first of 4658c5f4. Each build had one stall of over 200 ms without a fault or a view change, which was not traced.
+
+## Release 0.5.0 (2f0f4773)
+
+The same method, with runs of 60 s at 250,000 tx/s and of 30 s at 2,400,000. No run had an error.
+
+| ms | Target | 1446a4f | 2f0f4773 |
+|---|---|---|---|
+| Worst p99, `telco` at 250,000 tx/s | 1.5 | 3.65, 3.10, 3.07 | **1.67,** 1.23, 1.29 |
+| `charging` at 250,000 | 2.5 | 5.28, 4.80, 3.98 | 2.32, 2.29, 2.42 |
+| `telco` at 2,400,000 | 3.5 | 7.10, 5.86, 5.82 | **1,081,** 3.46, 3.36 |
+| Stall of a kill | 20 | 29.1, 20.6, 25.1 | **26.1, 24.5, 26.2** |
+| Stall of a pause | 40 | 39.6, 40.7, 42.7 | **43.2,** 38.3, **40.4** |
+
+The run with 1,081 ms had a longest latency of 2.7 s. Its logs were not kept, and a run of 1446a4f on a busier host had no such backlog.
+
+| Target of the system | State |
+|---|---|
+| 100 million subscribers | They load and restart on 96 machines ([many_machines.md](many_machines.md)) |
+| 1,000,000 `charging` tx/s | **Missed.** 48 machines completed it at saturation, with errors and 2.4 million devices. With 100 million, 96 slower machines failed at 250,000 |
+| 500,000 tx/s through PostgreSQL drivers | **Missed:** about 210,000 on one machine ([sql_functions.md](sql_functions.md)) |
+| p99 of 5 ms with TLS, checkpoints and a standby | Met at 250,000 tx/s without TLS and a standby. Unmeasured with all of them |
+| 384 nodes | Simulated only. A kill stalls 4 to 6 times as long as with 24 |
+| 1,000 clients that reconnect within a second | 1,000 connected in 1.3 s without a suspension. Their cost and 10,000 connections are unmeasured |
+| Service within 10 s of a site's loss, losing at most 1 or 3 s | Met at 125,000 tx/s on one machine ([automatic_failover.md](automatic_failover.md)) |
+| Maintenance fails no request | Unmeasured at this rate. Columns cannot be dropped or renamed online |
+| Each usage record is delivered once | Met in the checked histories ([independent_check.md](independent_check.md)) |
