@@ -33,12 +33,49 @@ std::string IdleMarker::format_name(Incarnation incarnation) const {
                      context_.actor.get_worker_index(), context_.actor.get_worker_count());
 }
 
-void IdleMarker::update_file(bool should_remove_held_groups) {
-  const View& view = context_.view;
-  if (context_.shared_memory == nullptr || view.arbitrator != context_.get_self()) {
+std::string IdleMarker::format_admission_marker_name(Incarnation incarnation,
+                                                     Incarnation replaced) const {
+  return fmt::format("{}.replaces.{:016x}", format_name(incarnation), replaced.value);
+}
+
+void IdleMarker::update_admission_marker() {
+  std::string name = format_admission_marker_name(context_.actor.incarnation,
+                                                  context_.view.arbitrator.incarnation);
+  if (is_admitted_ || name == admission_marker_name_) {
     return;
   }
+  remove_admission_marker();
+  admission_marker_name_ = std::move(name);
+  if (const auto file = context_.shared_memory->open_file(admission_marker_name_, {.create = true});
+      !file.is_ok()) {
+    spdlog::warn("cannot record that the arbitrator is not admitted: {}", file.get_status());
+  }
+}
+
+void IdleMarker::remove_admission_marker() {
+  if (const std::string name = std::exchange(admission_marker_name_, {}); !name.empty()) {
+    const Status status = context_.shared_memory->remove_file(name);
+    TESSDB_CHECK(status.is_ok() || !context_.shared_memory->open_file(name, {}).is_ok(), "{}",
+                 status);
+  }
+}
+
+bool IdleMarker::has_predecessor_missed_admission(Incarnation replaced) const {
+  const std::string name =
+      format_admission_marker_name(context_.view.arbitrator.incarnation, replaced);
+  return context_.shared_memory != nullptr && context_.shared_memory->open_file(name, {}).is_ok();
+}
+
+void IdleMarker::update_file(bool should_remove_held_groups) {
+  const View& view = context_.view;
+  if (context_.shared_memory == nullptr || context_.actor.self.node != kArbitratorId) {
+    return;
+  }
+  if (view.arbitrator != context_.get_self()) {
+    return update_admission_marker();
+  }
   if (should_remove_held_groups && !std::exchange(is_admitted_, true)) {
+    remove_admission_marker();
     remove_earlier_files();
   }
   FirstIdleViews first_views = first_idle_views_;
@@ -75,6 +112,7 @@ Status IdleMarker::replace_file() {
 }
 
 void IdleMarker::remove_file() {
+  remove_admission_marker();
   first_idle_views_.clear();
   if (std::exchange(has_file_, false)) {
     const std::string name = format_name(context_.actor.incarnation);

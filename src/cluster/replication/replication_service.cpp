@@ -434,6 +434,14 @@ void ReplicationService::probe_links(const View& next) {
   }
 }
 
+// A process that never learned of its admission has acknowledged nothing, but the view lists it in
+// the witness sets of the process that it has replaced.
+bool ReplicationService::covers_unadmitted_predecessor(const Witness& witness) const {
+  const std::optional<Incarnation> covered = witness.find_covered_process();
+  return covered && !witness.is_restored() && !context_.view.is_discarding_epochs &&
+         idle_marker_.has_predecessor_missed_admission(*covered);
+}
+
 void ReplicationService::add_witnesses(GroupId group) {
   const GroupView& group_view = context_.view.groups[group.value];
   const bool is_restarted = !context_.is_reading_witness_files &&
@@ -448,8 +456,9 @@ void ReplicationService::add_witnesses(GroupId group) {
     for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
       if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
         Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;
-        if (was_idle || (is_restarted && context_.inherited_logs.is_predecessor_listed() &&
-                         has_inherited_witness_log(partition))) {
+        if (was_idle || (is_restarted && covers_unadmitted_predecessor(witness)) ||
+            (is_restarted && context_.inherited_logs.is_predecessor_listed() &&
+             has_inherited_witness_log(partition))) {
           witness.record_idle_predecessor();
         }
       }

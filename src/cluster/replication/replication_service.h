@@ -83,6 +83,7 @@ class ReplicationService final : public Actor {
   void restore_archives_for_recovery(const FetchRequest& request);
   // Extends the witness logs from the mirror of a crashed predecessor, once its files are read.
   void restore_mirrored_witness_logs();
+  [[nodiscard]] bool covers_unadmitted_predecessor(const Witness& witness) const;
   void add_witnesses(GroupId group);
   void handle_store_message(const Message& message, TimePoint now);
   void close_logs(const CloseLogs& request, TimePoint now);

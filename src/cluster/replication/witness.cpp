@@ -107,6 +107,10 @@ bool Witness::is_restored() const {
          get_group().term <= coverage_.last_term;
 }
 
+std::optional<Incarnation> Witness::find_covered_process() const {
+  return coverage_.last_term == kLastTerm ? std::optional(coverage_.incarnation) : std::nullopt;
+}
+
 // Nothing commits without the listed process, which ended before the primary started this stream.
 void Witness::update_coverage() {
   if (!is_listed_ && !is_restored() && follower_->has_reached_initial_tail()) {

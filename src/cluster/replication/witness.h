@@ -57,6 +57,9 @@ class Witness {
   // Returns true if this log has every record that the view's arbitrator, an earlier process, has
   // acknowledged.
   [[nodiscard]] bool is_restored() const;
+  // Returns the earlier process of the arbitrator of which this log has every acknowledged record,
+  // in any term.
+  [[nodiscard]] std::optional<Incarnation> find_covered_process() const;
   WitnessLog& get_log() { return log_; }
   [[nodiscard]] const WitnessLog& get_log() const { return log_; }
 

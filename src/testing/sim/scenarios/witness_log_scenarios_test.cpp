@@ -1051,6 +1051,39 @@ TEST_P(ArbitratorLogScenarioTest, HolderOfOneLogProvesThatItAcknowledgedNothingO
   expect_takeover_from_memory();
 }
 
+TEST_P(ArbitratorLogScenarioTest, RackTakesOverAfterACrashOfAnArbitratorThatMissedItsAdmission) {
+  Call write = commit_without_rack(2);
+  const Member first_process = get_view().arbitrator;
+  intercept_frames<InstallView>(
+      FrameAction::kHold, [=](const FrameEvent& event, const InstallView& install) {
+        return event.receiver.node == kArbitratorId && install.view.arbitrator != first_process;
+      });
+  crash_nodes({kArbitratorId});
+  start_nodes({kArbitratorId});
+  wait_until("the admission", [&] { return get_view().arbitrator != first_process; });
+  crash_nodes({kB, kArbitratorId});
+  release_frames();
+  start_nodes({kB, kArbitratorId});
+  resume_nodes(first_side_);
+  run_for(3s);
+  ASSERT_EQ(get_view().get_generation(), 1);
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
+TEST_P(ArbitratorLogScenarioTest, AdmittedArbitratorRemovesItsAdmissionMarker) {
+  commit_without_rack(2);
+  const auto has_admission_marker = [&] {
+    return std::ranges::any_of(
+        get_disk(kArbitratorId).get_shared_memory().get_image(),
+        [](const auto& file) { return file.first.find(".replaces.") != std::string::npos; });
+  };
+  crash_nodes({kArbitratorId});
+  start_nodes({kArbitratorId});
+  wait_until("the admission marker", has_admission_marker);
+  commit_write();
+  EXPECT_FALSE(has_admission_marker());
+}
+
 TEST_P(ArbitratorLogScenarioTest, MalformedSharedMemoryIsDiscarded) {
   commit_without_rack(1);
   crash_nodes({kArbitratorId});
