@@ -1,0 +1,13 @@
+# MEMB247: a second crash of the arbitrator causes a cluster recovery (fixed, apart from rarer cases without a test)
+
+- **Found by:** `tessdb_sim --seed 4500030993` on 2f0f4773, one of about 31,000 seeds: `with crashes on running hosts: a cluster recovery has discarded commits`.
+- **Symptom:** the arbitrator is the only witness of a group, and crashes on a running host. The group's only live replica loses power. The next arbitrator
+  restores the log, and crashes before it learns the view that admits it. A cluster recovery then discards acknowledged commits, against P1.
+- **Cause:** that view lists the second process in the witness sets. The third has every record, but `Witness::is_restored` requires a proof
+  that names the listed process, and its own names the first. Only an admitted process wrote an idle marker.
+- **Fix:** until its admission, each worker keeps an empty file in `/dev/shm` whose name has the process that it replaces. It removes the file before it acknowledges
+  a record. If the file of the listed process exists, a log that covers the replaced process in every term covers the listed one too.
+  The proof is not used while a declaration discards epochs.
+- **Still open, by reading the code:** the proof spans one admission, and needs the first process's log end in the files. So the recovery remains if two successive
+  processes each miss their admission, or if the first process was covered only by its idle marker or by following the primary.
+- **Test:** `ArbitratorLogScenarioTest.RackTakesOverAfterACrashOfAnArbitratorThatMissedItsAdmission` and `AdmittedArbitratorRemovesItsAdmissionMarker`.
