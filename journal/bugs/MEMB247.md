@@ -1,6 +1,6 @@
 # MEMB247: a second crash of the arbitrator causes a cluster recovery (fixed, apart from rarer cases without a test)
 
-- **Found by:** `tessdb_sim --seed 4500030993` on 2f0f4773, one of about 31,000 seeds: `with crashes on running hosts: a cluster recovery has discarded commits`.
+- **Found by:** `tessdb_sim` on 2f0f4773, with 4500030993 and 4500046473 of about 47,000 seeds: `with crashes on running hosts: a cluster recovery has discarded commits`.
 - **Symptom:** the arbitrator is the only witness of a group, and crashes on a running host. The group's only live replica loses power. The next arbitrator
   restores the log, and crashes before it learns the view that admits it. A cluster recovery then discards acknowledged commits, against P1.
 - **Cause:** that view lists the second process in the witness sets. The third has every record, but `Witness::is_restored` requires a proof
