@@ -187,7 +187,8 @@ The same method, with runs of 60 s at 250,000 tx/s and of 30 s at 2,400,000. No 
 | Stall of a kill | 20 | 29.1, 20.6, 25.1 | **26.1, 24.5, 26.2** |
 | Stall of a pause | 40 | 39.6, 40.7, 42.7 | **43.2,** 38.3, **40.4** |
 
-The run with 1,081 ms had a longest latency of 2.7 s. Its logs were not kept, and a run of 1446a4f on a busier host had no such backlog.
+The run with 1,081 ms had a longest latency of 2.7 s. Its logs were not kept, and a run of 1446a4f on a busier host had no such backlog. Five more alternating runs did not repeat it:
+4.61, 4.08, 4.32, 4.16 and 3.52 ms, against 10.43, 4.51, 4.19, 4.67 and 4.22 ms for 4270907a, which lacks the last fixes of the client and the guard. That host was busier.
 
 | Target of the system | State |
 |---|---|
