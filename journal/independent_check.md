@@ -248,3 +248,46 @@ Each command ran once on 6bfe622, on one busy machine and without sanitizers.
 febbe0d leaves `bench run` unchanged by default, and a dropped arrival counts as an error. Its overload figures need context. The
 capacity is now measured while the peak is offered, which may already be an overload, so the share of the peak belongs beside the
 share of the capacity. `sent_rate` is the load that the cluster saw. Neither the share nor the recovery time is comparable with earlier runs.
+
+## Check of 0.5.0, 2027-01-10
+
+A model tester that had written none of the code recorded client histories on real processes, with recorders and checkers of its own. The machine had a load average of 50 to 160 on 32 cores,
+so no latency was judged.
+
+### Defects
+
+| Defect | Result |
+|---|---|
+| After a crash of a whole group, successors that got SIGTERM during their restore exited with code 0. A restart of their hosts then lost 184 to 475 acknowledged commits | Fixed in 5b3f1c21 ([MEMB245](bugs/MEMB245.md)). No loss in 32 runs with the signal 0 to 1 s into the restore of replicas and witnesses |
+| An archive whose backup file had the content of another epoch passed `verify-backup`, and restored wrong rows | Fixed in 8eb8e300. The restore uses the earlier backup |
+| An automatic failover lost 2.1 s of commits instead of at most 1 s, if the sites' link was down and only the leader did not reach the observer | Fixed in 1ba83589. The failover is suspended instead, in 4 of 4 runs |
+| A resize hardly advances on overloaded cores | Open: [CHK1](bugs/CHK1.md) |
+| One recovery that P1 may not permit | Open, not traced: [CHK2](bugs/CHK2.md) |
+
+The tester's earlier power cuts had left the mirrors in `/dev/shm`, and so were only crashes. They now remove them.
+
+### Results on 2f0f4773
+
+| Check | Extent | Result |
+|---|---|---|
+| Random overlapping faults | 31 minutes, 14 clusters | **Five failed** with CHK1, and their histories were not checked. The other nine: 15 minutes, 6.7 million operations, no violation, and CHK2 |
+| Two of the failed seeds on less busy cores | 3 minutes, 1.7 million operations | Passed |
+| Scripted faults of a group or the site; rack trials | 24 and 17, with 2.2 million operations | Passed. No rack trial lost a commit |
+| SIGTERM and SIGKILL of groups or all processes | 35 trials | No commit lost |
+| A power loss just after an admission in a group of two | 10 trials, of which 7 reached the admission; 72 more on earlier commits | No violation |
+| Two sites with an observer, a subscription and an archive | 5 promotions, 1.05 million commits, 3.9 million changes, 8 restores | Each change arrived once, and each restore was exact. The automatic failovers lost 0.12 s, and 1.3 s when neither other site answered |
+| An archive of random SQL with schema changes | 25 restores to a time, and 50 from damaged copies | Exact, or refused without a change |
+| `SKIP LOCKED` on three gateways | 4,046 transactions, 18 faults | No job was claimed twice or lost |
+| Scripts of earlier bugs | 175 | 171 pass. [DISK8](bugs/DISK8.md) shows, as documented. STR1 and STR5 need a quiet host, and OPS8 a build of 0.2.0 |
+
+Not checked: several machines, clock faults, upgrades, a subscription across a resize, and subscriptions above 30,000 tx/s.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulator's takeover check after the arbitrator's exit (33e59fb2) | As strict for data. **Weaker** for availability in that one state, in which it accepts a wait for a declaration |
+| A wait in a declaration test (b61d9262), the expected leader and `timing` markers (b151b7e9), fixed primaries in `test_library` (82817772) | As strict |
+| Scenario rules that match views sent as differences (86a51c4e), and the monitor's view numbers (8ad58a1e) | As strict |
+| `tessdb_sim --sites` with mirrors and two more rounds (1ba83589) | Stricter |
+| Five requests for a call that locks two rows (3e67e590), and other refused constructs (c209910c) | They follow the design |
