@@ -280,6 +280,8 @@ The tester's earlier power cuts had left the mirrors in `/dev/shm`, and so were 
 | `SKIP LOCKED` on three gateways | 4,046 transactions, 18 faults | No job was claimed twice or lost |
 | Scripts of earlier bugs | 175 | 171 pass. [DISK8](bugs/DISK8.md) shows, as documented. STR1 and STR5 need a quiet host, and OPS8 a build of 0.2.0 |
 
+On a6d5f8d3, which has one later fix, six more clusters passed 9 minutes of random faults, with 4.6 million operations.
+
 Not checked: several machines, clock faults, upgrades, a subscription across a resize, and subscriptions above 30,000 tx/s.
 
 ### Changed tests
