@@ -262,7 +262,7 @@ so no latency was judged.
 | An archive whose backup file had the content of another epoch passed `verify-backup`, and restored wrong rows | Fixed in 8eb8e300. The restore uses the earlier backup |
 | An automatic failover lost 2.1 s of commits instead of at most 1 s, if the sites' link was down and only the leader did not reach the observer | Fixed in 1ba83589. The failover is suspended instead, in 4 of 4 runs |
 | A resize hardly advances on overloaded cores | Open: [CHK1](bugs/CHK1.md) |
-| One recovery that P1 may not permit | Open, not traced: [CHK2](bugs/CHK2.md) |
+| One recovery that P1 may not permit | Traced and fixed after this check, and not retested by the tester: [CHK2](bugs/CHK2.md) |
 
 The tester's earlier power cuts had left the mirrors in `/dev/shm`, and so were only crashes. They now remove them.
 
@@ -293,3 +293,8 @@ Not checked: several machines, clock faults, upgrades, a subscription across a r
 | Scenario rules that match views sent as differences (86a51c4e), and the monitor's view numbers (8ad58a1e) | As strict |
 | `tessdb_sim --sites` with mirrors and two more rounds (1ba83589) | Stricter |
 | Five requests for a call that locks two rows (3e67e590), and other refused constructs (c209910c) | They follow the design |
+
+### Fresh seeds
+
+Seven of 66,600 seeds from 4500000000 failed on 2f0f4773: two with a loss ([MEMB247](bugs/MEMB247.md), fixed in a6d5f8d3), three on liveness ([RES91](bugs/RES91.md), [MEMB246](bugs/MEMB246.md),
+[MEMB248](bugs/MEMB248.md)), and two because of the simulator's checks ([TEST71](bugs/TEST71.md), [TEST72](bugs/TEST72.md)).

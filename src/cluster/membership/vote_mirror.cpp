@@ -74,9 +74,11 @@ VoterState recover_mirrored_state(const ActorContext& context, VoterState saved)
   }
   if (record.incarnations.empty()) {
     record = read_mirrored_ends(*context.shared_memory, writer, view.get_generation());
+    // A node of a group without partitions has only witness logs.
+    const std::size_t log_count = record.ends.replicas.size() + record.ends.witnesses.size();
     spdlog::info("the last process has crashed; shared memory has the ends of {} of its logs",
-                 record.ends.replicas.size());
-    return record.ends.replicas.empty() ? saved : state;
+                 log_count);
+    return log_count == 0 ? saved : state;
   }
   // While the view lists a predecessor, its successor acknowledges nothing.
   if (const Member* listed = find_member(view, context.self.node);

@@ -3,6 +3,7 @@
 
 #include "cluster/durability/epoch_messages.h"
 #include "cluster/membership/messages.h"
+#include "cluster/replication/messages.h"
 #include "cluster/replication/mirror_files.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
@@ -42,6 +43,9 @@ class CrashScenarioTest : public ScenarioTest {
   // Only the memory of the witnesses has the returned write when they crash.
   Call crash_witnesses_of_paused_node(Duration stall_duration = 200ms) {
     start_cluster();
+    return crash_witnesses_after_pause(stall_duration);
+  }
+  Call crash_witnesses_after_pause(Duration stall_duration = 200ms) {
     pause_nodes({kA});
     wait_until_removed({kA});
     run_for(1500ms);  // The client learns the view.
@@ -183,6 +187,22 @@ TEST_P(CrashScenarioTest, SuccessorsCrashAtAnyTimeOfTheirReturn) {
 TEST_P(CrashScenarioTest, PausedNodeTakesOverFromWitnessesThatHaveCrashed) {
   options_.shape.worker_count = 2;
   Call write = crash_witnesses_of_paused_node();
+  start_nodes(witnesses_ + peers_);
+  resume_nodes({kA});
+  expect_no_loss(write);
+}
+
+TEST_P(CrashScenarioTest, PausedNodeTakesOverFromCrashedWitnessesWithoutPartitions) {
+  options_.shape.group_count = 1;
+  start_cluster();
+  intercept_frames<CopyPiece>(FrameAction::kHold, [](const FrameEvent& /*event*/,
+                                                     const CopyPiece& /*piece*/) { return true; });
+  witnesses_ = add_group();
+  run_for(1s);
+  Call write = crash_witnesses_after_pause();
+  ASSERT_TRUE(get_view().groups.at(1).primaries.empty());
+  ASSERT_NE(find_member(get_view().groups.at(0).witnesses, witnesses_.front()), nullptr);
+  release_frames();
   start_nodes(witnesses_ + peers_);
   resume_nodes({kA});
   expect_no_loss(write);
