@@ -298,3 +298,4 @@ Not checked: several machines, clock faults, upgrades, a subscription across a r
 
 Seven of 66,600 seeds from 4500000000 failed on 2f0f4773: two with a loss ([MEMB247](bugs/MEMB247.md), fixed in a6d5f8d3), three on liveness ([RES91](bugs/RES91.md), [MEMB246](bugs/MEMB246.md),
 [MEMB248](bugs/MEMB248.md)), and two because of the simulator's checks ([TEST71](bugs/TEST71.md), [TEST72](bugs/TEST72.md)).
+One of 2,900 more failed on a6d5f8d3 (MEMB248), and one of 11,800 on 8e6c93f5 ([MEMB249](bugs/MEMB249.md)). Both also fail on 2f0f4773.
