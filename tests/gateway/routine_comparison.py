@@ -6,7 +6,7 @@ import psycopg
 
 from gateway.comparison import describe_result
 
-DEFINITION = re.compile(r"CREATE (?:OR REPLACE )?(FUNCTION|PROCEDURE|TYPE) (\w+)")
+DEFINITION = re.compile(r"CREATE (?:OR REPLACE )?(FUNCTION|PROCEDURE|TYPE|VIEW) (\w+)")
 TABLE_OPTIONS = re.compile(r"\s*WITH \((?:partition_key|reference|expiry_column)[^)]*\)")
 Field = psycopg.pq.DiagnosticField
 
@@ -62,6 +62,9 @@ class RoutineComparison:
         sql, *parameters = [statement] if isinstance(statement, str) else statement
         expected, actual = (self.observe_statement(index, sql, parameters, is_binary)
                             for index in (0, 1))
+        equal_fields = [name for name in expected if expected[name] == actual.get(name, ())]
+        for name in equal_fields:
+            del expected[name], actual[name]
         return [] if expected == actual else [
             f"{statement}\n  expected {expected} {self.connections[0].pgconn.error_message}\n"
             f"  actual   {actual} {self.gateway.pgconn.error_message}"]

@@ -7,12 +7,15 @@ CREATE TABLE bundle (account_id int, number int, units int, PRIMARY KEY (account
   WITH (partition_key = 'account_id');
 CREATE TABLE journal (id int PRIMARY KEY, amount int NOT NULL, topic int);
 CREATE INDEX ON journal (topic);
+CREATE VIEW rated AS SELECT id, balance,
+  (SELECT max(units) FROM bundle WHERE account_id = id AND number = 2) AS price FROM account;
 INSERT INTO account SELECT n, n, n * 3, 'n' || n FROM generate_series(0, 4) n;
 INSERT INTO bundle SELECT a, b, nullif((a * b) % 4, 3)
   FROM generate_series(1, 4) a, generate_series(1, 6) b WHERE b < a * 2;
 """
 CONDITIONS = ["unique_violation", "check_violation OR not_null_violation", "data_exception",
               "no_data_found OR too_many_rows", "SQLSTATE 'T0001'", "OTHERS"]
+FALLIBLE_VALUES = ["replace(r.note, 'n2', '2')::int", "sqrt(r.balance - 5)::int"]
 
 
 class RoutineGenerator:
@@ -26,6 +29,7 @@ class RoutineGenerator:
         parts = {"V": self.make_value, "C": self.make_condition, "S": self.make_statements,
                  "K": lambda depth: self.random.choice(["p", "q", "x", "y", "1", "2", "r.id"]),
                  "X": lambda _: self.random.choice("xyz"), "L": self.make_loop_body,
+                 "P": lambda _: self.random.choice(FALLIBLE_VALUES),
                  "E": lambda _: self.random.choice(CONDITIONS),
                  "F": lambda _: self.random.choice(self.functions or ["least"])}
         first, *pieces = self.random.choice(templates).split("@")
@@ -86,6 +90,11 @@ class RoutineGenerator:
             "DO UPDATE SET units = @K WHERE bundle.units <> 2;",
             "DELETE FROM journal WHERE id = @K;", "DELETE FROM account WHERE id = @K + 2;",
             "DELETE FROM journal WHERE topic = @K RETURNING amount INTO @X;",
+            # Few expressions that can fail, so that several branches have the same one.
+            "IF @C THEN @X := @P; END IF;", "IF @C THEN RETURN @P; END IF;", "@X := @P;",
+            "SELECT CASE WHEN balance > @K THEN 2 * price WHEN @C THEN 1 ELSE price END INTO @X "
+            "FROM rated WHERE id = @K;",
+            "PERFORM FROM rated WHERE id = @K AND (balance > 6 AND price > 0 OR price > @K);",
             "IF @C THEN RETURN @V; END IF;", "RAISE NOTICE 'n % %', @V, t;",
             "IF @C THEN RAISE 'e %', @V USING ERRCODE = 'T0001'; END IF;"]
         if self.loop_depth > 0:
@@ -105,6 +114,7 @@ class RoutineGenerator:
         return f"""CREATE FUNCTION {name}(p int, q int) RETURNS int LANGUAGE plpgsql AS $$
 DECLARE x int := p; y int := 1; z int; t text := 't'; r account;
 BEGIN
+  {self.random.choice(["", "SELECT * INTO r FROM account WHERE id = p;"])}
   {body}
   RAISE NOTICE '% % % % % %', x, y, z, t, r, FOUND;
   RETURN coalesce(x, 0) % 5;

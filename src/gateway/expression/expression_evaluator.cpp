@@ -44,18 +44,35 @@ ExpressionEvaluator ExpressionEvaluator::make_nested(RowView arguments) const {
 }
 
 Value ExpressionEvaluator::evaluate_expression(const SqlExpression& expression, RowView row) {
-  check_memory_growth();
-  row_ = row;
-  step_count_ = 0;
-  arena_.clear();
-  volatile_values_.clear();
-  return evaluate_node(expression);
+  return evaluate_part(expression, row, true);
+}
+
+std::vector<Value> ExpressionEvaluator::evaluate_expressions(const ExpressionList& expressions,
+                                                             RowView row) {
+  std::vector<Value> values;
+  values.reserve(expressions.size());
+  for (const ExpressionPointer& expression : expressions) {
+    values.emplace_back(evaluate_part(*expression, row, values.empty()));
+  }
+  return values;
 }
 
 bool ExpressionEvaluator::check_predicates(const ExpressionList& predicates, RowView row) {
   return std::ranges::all_of(predicates, [&](const ExpressionPointer& predicate) {
-    return is_true(evaluate_expression(*predicate, row));
+    return is_true(evaluate_part(*predicate, row, &predicate == predicates.data()));
   });
+}
+
+ValueView ExpressionEvaluator::evaluate_part(const SqlExpression& expression, RowView row,
+                                             bool is_first) {
+  check_memory_growth();
+  row_ = row;
+  step_count_ = 0;
+  if (is_first || volatile_values_.empty()) {
+    arena_.clear();
+    volatile_values_.clear();
+  }
+  return evaluate_node(expression);
 }
 
 ValueView ExpressionEvaluator::evaluate_node(const SqlExpression& node) {
@@ -126,17 +143,18 @@ ValueView ExpressionEvaluator::evaluate_function(const SqlExpression& node) {
   if (node.function == SqlFunction::kIsElement) {
     return find_element(node);
   }
-  if (node.function == SqlFunction::kNextValue) {
-    return take_sequence_value(node);
-  }
   if (node.function == SqlFunction::kArgument) {
     return arguments_[node.index];
   }
   if (!node.is_volatile || !node.has_volatile_root()) {
     return apply_function(node);
   }
-  const auto [entry, is_new] = volatile_values_.try_emplace(node.get_identity());
-  return is_new ? entry->second = apply_function(node) : entry->second;
+  const auto [entry, is_new] = volatile_values_.try_emplace(node.call_id);
+  if (is_new) {
+    entry->second = node.function == SqlFunction::kNextValue ? ValueView(take_sequence_value(node))
+                                                             : apply_function(node);
+  }
+  return entry->second;
 }
 
 ValueView ExpressionEvaluator::apply_function(const SqlExpression& node) {
@@ -203,7 +221,7 @@ ValueView ExpressionEvaluator::find_element(const SqlExpression& node) {
 }
 
 std::int64_t ExpressionEvaluator::take_sequence_value(const SqlExpression& node) {
-  SequenceRange& range = sequence_ranges_[&node];
+  SequenceRange& range = sequence_ranges_[node.call_id];
   if (range.count == 0) {
     range = {session_.allocate_sequence_values(std::string(node.operands[0]->value.get_string()),
                                                std::string(node.operands[1]->value.get_string()),

@@ -52,7 +52,10 @@ class ExpressionEvaluator {
   void set_function_runner(RowFunctionRunner* runner) { function_runner_ = runner; }
 
   Value evaluate_expression(const SqlExpression& expression, RowView row = {});
-  // Returns true if no predicate is false or null.
+  // For expressions that may be parts of one, such as the operands of a call: a volatile call that
+  // several of them contain runs once.
+  std::vector<Value> evaluate_expressions(const ExpressionList& expressions, RowView row);
+  // Likewise. Returns true if no predicate is false or null.
   bool check_predicates(const ExpressionList& predicates, RowView row);
   [[nodiscard]] std::span<const Value> get_parameters() const { return parameters_; }
   void set_parameters(std::span<const Value> parameters) { parameters_ = parameters; }
@@ -74,6 +77,8 @@ class ExpressionEvaluator {
     std::size_t count = 0;
   };
 
+  // Keeps the values of volatile calls, unless `is_first`.
+  ValueView evaluate_part(const SqlExpression& expression, RowView row, bool is_first);
   ValueView evaluate_node(const SqlExpression& node);
   ValueView evaluate_operator(const SqlExpression& node);
   ValueView evaluate_logical(const SqlExpression& node);
@@ -95,10 +100,10 @@ class ExpressionEvaluator {
   std::size_t step_count_ = 0;
   std::size_t expected_row_count_ = 1;
   std::map<const SqlExpression*, ElementSet> element_sets_;
-  std::map<const SqlExpression*, SequenceRange> sequence_ranges_;
+  std::map<std::uint64_t, SequenceRange> sequence_ranges_;  // By SqlExpression::call_id.
   std::map<const RowFunction*, Value> constant_calls_;
   // IN, CASE and others repeat an operand, which one expression must still evaluate only once.
-  std::map<const void*, ValueView> volatile_values_;
+  std::map<std::uint64_t, ValueView> volatile_values_;
 };
 
 // Both apply an operator of the cluster. Errors throw SqlError.

@@ -28,7 +28,7 @@ struct RowFunction {
   Kind kind = Kind::kRoutine;
   std::string name;
   std::vector<OutputColumn> columns;
-  bool is_volatile = false;
+  bool is_volatile = false;  // For kQueries: one of their expressions has an effect.
   RoutinePointer routine{};
   std::vector<Branch> branches{};
   RoutinePointer array_routine{};                     // As in RowTrigger.

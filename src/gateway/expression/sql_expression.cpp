@@ -1,6 +1,7 @@
 #include "gateway/expression/sql_expression.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "engine/program/column_type.h"
 #include "gateway/expression/row_function.h"
@@ -29,7 +30,6 @@ bool is_same_row_function(const RowFunction* left, const RowFunction* right) {
 
 ExpressionPointer make_node(SqlExpression node) {
   check_memory_growth();
-  node.is_volatile = node.has_volatile_root();
   node.has_call = node.row_function != nullptr;
   for (const ExpressionPointer& operand : node.operands) {
     node.sources |= operand->sources;
@@ -37,12 +37,20 @@ ExpressionPointer make_node(SqlExpression node) {
         node.kind == Kind::kFunction ? operand->sources : operand->function_sources;
     node.is_volatile |= operand->is_volatile;
     node.has_call |= operand->has_call;
+    node.has_effect |= operand->has_effect;
     node.node_count += operand->node_count;
     node.depth = std::max(node.depth, operand->depth + 1);
     if (node.node_count > kMaxNodeCount || node.depth > kMaxDepth) {
       throw SqlError(sqlstate::kStatementTooComplex,
                      "an expression has more than {} nodes or {} levels", kMaxNodeCount, kMaxDepth);
     }
+  }
+  const bool has_volatile_root = node.has_volatile_root();
+  node.is_volatile |= has_volatile_root;
+  node.has_effect |= has_volatile_root || (node.row_function && node.row_function->is_volatile);
+  if (node.call_id == 0 && (has_volatile_root || node.row_function)) {
+    static std::atomic<std::uint64_t> last_call_id = 0;
+    node.call_id = last_call_id.fetch_add(1, std::memory_order_relaxed) + 1;
   }
   return std::make_shared<const SqlExpression>(std::move(node));
 }
@@ -59,7 +67,9 @@ bool SqlExpression::has_volatile_root() const {
            session_function == SessionFunction::kAdvanceSequence ||
            session_function == SessionFunction::kOutcome)) ||
          (function == SqlFunction::kScalar && get_scalar_function(index).is_volatile) ||
-         (function == SqlFunction::kCall && row_function->is_volatile);
+         // As in PostgreSQL, a subquery runs again only if it refers to the current row.
+         (function == SqlFunction::kCall && row_function->is_volatile &&
+          (row_function->routine || sources != 0));
 }
 
 bool SqlExpression::is_pushable(SourceSet source) const {
@@ -121,7 +131,7 @@ ExpressionPointer make_call(std::shared_ptr<const RowFunction> function, CallMod
 
 ExpressionPointer replace_operands(const SqlExpression& node, ExpressionList operands) {
   return make_node({node.kind, node.type, node.opcode, node.function, node.computed_type,
-                    node.index, node.value, std::move(operands), node.row_function});
+                    node.index, node.value, std::move(operands), node.row_function, node.call_id});
 }
 
 ExpressionPointer make_field(const ExpressionPointer& record, std::size_t index) {

@@ -105,10 +105,6 @@ struct SqlExpression {
   [[nodiscard]] bool is_constant() const { return sources == 0 && !is_volatile; }
   // Returns true if the node itself is volatile, whatever its operands are.
   [[nodiscard]] bool has_volatile_root() const;
-  // Returns the same address for all uses of one call.
-  [[nodiscard]] const void* get_identity() const {
-    return row_function ? static_cast<const void*>(row_function.get()) : this;
-  }
   // Returns true if the cluster can evaluate it for the rows of `source`.
   [[nodiscard]] bool is_pushable(SourceSet source) const;
 
@@ -121,12 +117,20 @@ struct SqlExpression {
   Value value;              // A literal, or the name of a column.
   ExpressionList operands;
   std::shared_ptr<const RowFunction> row_function{};
+  // Not 0 for a SqlFunction::kCall or a volatile root. All uses of one call have the same ID.
+  std::uint64_t call_id = 0;
 
   SourceSet sources = 0;           // Of its columns.
   SourceSet function_sources = 0;  // Of the columns in arguments of functions.
   bool is_volatile = false;        // Each evaluation has an effect or a new value.
   bool has_call = false;           // It contains a SqlFunction::kCall.
-  std::uint32_t node_count = 1;    // A shared subtree counts once for each use.
+  // It is volatile, or has a subquery that is evaluated once and contains a volatile value. So it
+  // must not be evaluated before it is reached.
+  bool has_effect = false;
+  // A compiled program has excluded its errors, wherever it uses this node. It says nothing about
+  // an equal expression, which may have another guard.
+  bool is_checked = false;
+  std::uint32_t node_count = 1;  // A shared subtree counts once for each use.
   std::uint32_t depth = 1;
 };
 

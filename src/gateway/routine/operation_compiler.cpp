@@ -146,7 +146,7 @@ SymbolicRows StatementCompiler::list_key_values(const KeyColumn& column, const S
   if (column.values.size() == 1 && !first->type.is_array) {
     return {{guard, {bind_value(first, input.values, guard)}}};
   }
-  volatile_values_.clear();
+  call_values_.clear();
   if (column.values.size() == 1 && !first->has_call) {
     const ExpressionPointer array = bind_value(first, input.values, guard);
     const bool is_distinct = array->is_function(SqlFunction::kScalar) &&

@@ -53,6 +53,13 @@ bool has_fallible_root(const SqlExpression& value) {
                                     : std::ranges::count(kSafeFunctions, value.function) == 0);
 }
 
+bool can_fail(const SqlExpression& value) {
+  return !value.is_checked &&
+         (has_fallible_root(value) ||
+          std::ranges::any_of(value.operands,
+                              [](const ExpressionPointer& operand) { return can_fail(*operand); }));
+}
+
 // Names the first function of a result.
 std::string describe_obstacle(const SqlExpression& value) {
   for (const ExpressionPointer& operand : value.operands) {
@@ -104,6 +111,12 @@ void collect_result_indexes(const ExpressionPointer& value, std::set<const SqlEx
 
 }  // namespace
 
+ExpressionPointer assume_infallible(const ExpressionPointer& value) {
+  auto copy = std::make_shared<SqlExpression>(*value);
+  copy->is_checked = true;
+  return copy;
+}
+
 ProgramBuilder::ProgramBuilder(std::size_t argument_count, const ProgramCache& cache, bool is_utc,
                                bool inlines_literals)
     : cache_(cache), is_utc_(is_utc), inlines_literals_(inlines_literals) {
@@ -123,23 +136,13 @@ void ProgramBuilder::count_work(std::size_t amount) {
   }
 }
 
-bool ProgramBuilder::can_fail(const SqlExpression& value) const {
-  const bool is_proven = std::ranges::any_of(
-      infallible_values_,
-      [&](const ExpressionPointer& call) { return is_same_expression(*call, value); });
-  return !is_proven && (has_fallible_root(value) ||
-                        std::ranges::any_of(value.operands, [&](const ExpressionPointer& operand) {
-                          return can_fail(*operand);
-                        }));
-}
-
 ExpressionPointer ProgramBuilder::evaluate_value(const ExpressionPointer& value,
                                                  const ExpressionPointer& guard) {
   count_work(value->node_count);
   ExpressionPointer result = defer_value(value, guard);
   if (can_fail(*result)) {
     add_effect({SingleProgram::Effect::Kind::kCheck, guard, {result}});
-    infallible_values_.push_back(result);
+    return assume_infallible(result);
   }
   return result;
 }
@@ -163,6 +166,9 @@ ExpressionPointer ProgramBuilder::defer_value(const ExpressionPointer& value,
     return is_fallible || value->node_count > kMaxInlineNodeCount ? store_value(value, guard)
                                                                   : value;
   }
+  if (value->is_checked) {
+    return value;
+  }
   if (const ExpressionPointer expanded =
           is_fallible && !has_fields ? expand_functions(value, is_utc_) : nullptr;
       expanded && is_cluster_value(*expanded)) {
@@ -176,7 +182,7 @@ ExpressionPointer ProgramBuilder::defer_value(const ExpressionPointer& value,
                                ? concatenate_in_gateway(operands)
                                : replace_operands(*value, std::move(operands));
   if (has_fallible_root(*node) && can_fail(*node) && exclude_errors(node, guard)) {
-    infallible_values_.push_back(node);
+    return assume_infallible(node);
   }
   return node;
 }

@@ -13,6 +13,9 @@ struct NotCompilable {
 // There is no program at all.
 struct ProgramTooLarge {};
 
+// Returns a copy of `value` with SqlExpression::is_checked.
+ExpressionPointer assume_infallible(const ExpressionPointer& value);
+
 // Collects the inputs, operations and effects of a SingleProgram. A guard is a condition that the
 // cluster can evaluate.
 class ProgramBuilder {
@@ -40,9 +43,6 @@ class ProgramBuilder {
   ExpressionPointer shorten_value(const ExpressionPointer& value);
   // Likewise, but returns a leaf if the cluster can compute it.
   ExpressionPointer store_if_possible(const ExpressionPointer& value);
-  ExpressionPointer assume_infallible(ExpressionPointer value) {
-    return infallible_values_.emplace_back(std::move(value));
-  }
   // Returns `value` if `presence` is true, and otherwise null.
   [[nodiscard]] ExpressionPointer mask_value(const ExpressionPointer& presence,
                                              const ExpressionPointer& value) const;
@@ -77,7 +77,6 @@ class ProgramBuilder {
   ExpressionPointer store_value(const ExpressionPointer& value, const ExpressionPointer& guard);
   ExpressionPointer defer_value(const ExpressionPointer& value, const ExpressionPointer& guard);
   bool exclude_errors(const ExpressionPointer& call, const ExpressionPointer& guard);
-  [[nodiscard]] bool can_fail(const SqlExpression& value) const;
   void append_nodes(const ExpressionPointer& value, const ExpressionPointer& guard,
                     std::vector<ExpressionNode>& nodes);
 
@@ -91,7 +90,6 @@ class ProgramBuilder {
   std::map<std::uint32_t, ExpressionPointer> stored_values_;
   std::map<ExpressionPointer, ExpressionPointer> input_conditions_;
   std::map<ExpressionPointer, ExpressionPointer> shortened_values_;
-  ExpressionList infallible_values_;  // Although their functions can fail.
   std::size_t table_operation_count_ = 0;
   std::size_t work_ = 0;
 };

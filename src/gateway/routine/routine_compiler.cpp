@@ -352,7 +352,7 @@ class RoutineCompiler {
     if (query.sets_found && !path_.is_dead()) {
       path_.values[body_.found_slot] = test_any_row(rows);
       // A count of rows cannot overflow.
-      path_.values[body_.row_count_slot] = builder_.assume_infallible(
+      path_.values[body_.row_count_slot] = assume_infallible(
           query.kind == RoutineQuery::Kind::kFirstRow ? count_rows({{test_any_row(rows)}})
                                                       : count_rows(rows));
     }

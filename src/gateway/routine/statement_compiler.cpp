@@ -105,7 +105,7 @@ SymbolicRows StatementCompiler::join_source(const Query& query, const Source& so
     for (std::size_t depth = 0; depth < source.query_depth; ++depth) {
       owner = owner->parent_;
     }
-    volatile_values_.clear();
+    call_values_.clear();
     for (const SymbolicRow& row : source.call
                                       ? compile_call(*source.call, input.values, input.presence)
                                       : owner->results_[source.query_index]) {
@@ -148,7 +148,7 @@ void StatementCompiler::filter_rows(const ExpressionList& predicates, SymbolicRo
 ExpressionPointer StatementCompiler::bind_value(const ExpressionPointer& value,
                                                 const ExpressionList& row,
                                                 const ExpressionPointer& guard) {
-  volatile_values_.clear();
+  call_values_.clear();
   builder_.count_work(value->node_count);
   return bind_node(value, row, guard);
 }
@@ -184,14 +184,18 @@ ExpressionPointer StatementCompiler::bind_node(const ExpressionPointer& value,
     return bind_operands(*value, row, guard);
   }
   // All uses of the call have one value.
-  if (const auto known = volatile_values_.find(value->get_identity());
-      known != volatile_values_.end()) {
-    return relabel_type(known->second, value->type);
+  if (const auto known = call_values_.find(value->call_id); known != call_values_.end()) {
+    if (known->second) {
+      return relabel_type(known->second, value->type);
+    }
+    if (value->has_effect) {
+      throw NotCompilable{"several branches of an expression use one volatile call"};
+    }
   }
   const ExpressionPointer result =
       value->row_function ? bind_call(*value, row, guard)
                           : builder_.evaluate_value(bind_operands(*value, row, guard), guard);
-  return volatile_values_[value->get_identity()] = relabel_type(result, value->type);
+  return call_values_[value->call_id] = relabel_type(result, value->type);
 }
 
 ExpressionPointer StatementCompiler::bind_operands(const SqlExpression& node,
@@ -213,13 +217,28 @@ ExpressionPointer StatementCompiler::bind_operands(const SqlExpression& node,
                      : negate(test_truth(first)));
     }
     operands.push_back(is_literal(operand_guard, false) ? make_literal({}, operand->type)
-                                                        : bind_node(operand, row, operand_guard));
+                       : operand_guard == guard         ? bind_node(operand, row, guard)
+                                                        : bind_branch(operand, row, operand_guard));
   }
   const ExpressionPointer result = fold_node(node, std::move(operands));
   return node.is_function(SqlFunction::kGetElement) && result->type.id != kRecord &&
                  node.operands[0]->type.id == kRecord && node.operands[0]->operands.empty()
              ? builder_.shorten_value(result)
              : result;
+}
+
+// A call within the branch has a value only under `guard`.
+ExpressionPointer StatementCompiler::bind_branch(const ExpressionPointer& value,
+                                                 const ExpressionList& row,
+                                                 const ExpressionPointer& guard) {
+  std::map<std::uint64_t, ExpressionPointer> outer_values = call_values_;
+  builder_.count_work(outer_values.size());
+  ExpressionPointer result = bind_node(value, row, guard);
+  for (const auto& [call_id, call_value] : call_values_) {
+    outer_values.try_emplace(call_id);
+  }
+  call_values_ = std::move(outer_values);
+  return result;
 }
 
 ExpressionPointer StatementCompiler::bind_call(const SqlExpression& call, const ExpressionList& row,

@@ -80,6 +80,9 @@ class StatementCompiler {
                               const ExpressionPointer& guard);
   ExpressionPointer bind_operands(const SqlExpression& node, const ExpressionList& row,
                                   const ExpressionPointer& guard);
+  // `guard` is narrower than that of the rest of the expression.
+  ExpressionPointer bind_branch(const ExpressionPointer& value, const ExpressionList& row,
+                                const ExpressionPointer& guard);
   ExpressionPointer bind_call(const SqlExpression& call, const ExpressionList& row,
                               const ExpressionPointer& guard);
   ExpressionPointer bind_membership(const SqlExpression& test, const ExpressionList& row,
@@ -130,7 +133,9 @@ class StatementCompiler {
   std::vector<SymbolicRows> results_;  // Of the queries.
   // Those of the statement, but not of the current query.
   Compilation::WriteRange finished_writes_{compilation_.writes.size(), compilation_.writes.size()};
-  std::map<const void*, ExpressionPointer> volatile_values_;  // Of the current expression.
+  // The calls of the current expression, by SqlExpression::call_id. The value is null after the end
+  // of the branch in which the call was compiled.
+  std::map<std::uint64_t, ExpressionPointer> call_values_;
   std::vector<std::pair<const Query*, SymbolicRow>> written_rows_;
   bool detects_duplicates_ = false;
   ExpressionPointer is_duplicate_ = make_boolean(false);

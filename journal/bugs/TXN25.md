@@ -1,0 +1,3 @@
+# TXN25: a failed call commits its debit
+
+The same cause and fix as [PLP1](PLP1.md).
