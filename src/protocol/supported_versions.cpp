@@ -4,6 +4,6 @@
 
 namespace tessdb {
 
-VersionRange get_supported_versions() { return {kCurrentVersion, kCurrentVersion}; }
+VersionRange get_supported_versions() { return {kMinActiveVersion, kCurrentVersion}; }
 
 }  // namespace tessdb

@@ -11,12 +11,15 @@ namespace tessdb {
 using ProtocolVersion = StrongId<struct ProtocolVersionTag, std::uint16_t>;
 
 // The highest version that this source tree implements.
-inline constexpr ProtocolVersion kCurrentVersion{5};
+inline constexpr ProtocolVersion kCurrentVersion{6};
 // Servers also accept clients from this version on.
 inline constexpr ProtocolVersion kMinClientVersion{4};
 // A cluster with a lower active version is upgraded by a stop and start. The cluster recovery of
 // that start activates this version, so a process that never joins can return to its old release.
 inline constexpr ProtocolVersion kMinActiveVersion{5};
+
+// The version of release 0.6.0. What it adds may be written only once it is active.
+inline constexpr ProtocolVersion kVersion6{6};
 
 // Both bounds are inclusive.
 struct VersionRange {

@@ -31,8 +31,11 @@ def start_from_archive(start_cluster, name, node_count=2, **options):
     cluster = unpack_cluster(start_cluster, name, node_count, **options)
     cluster.start_nodes(*cluster.process_ids)
     cluster.wait_until_healthy()
-    status = cluster.get_status()
-    assert status["active_version"] == status["arbitrator"]["max_version"] >= 5
+    assert cluster.get_status()["active_version"] == 5
+    cluster.run_command("cluster", "finalize")
+    cluster.wait_for_status(
+        lambda status: status["active_version"] == status["arbitrator"]["max_version"],
+        "the version of this build to be active")
     return cluster
 
 
