@@ -124,11 +124,11 @@ def seed_fault_schedule(request):
 
 
 def pytest_collection_modifyitems(config, items):
-    """Apply --timing. Run the tests of open bugs last, because several overload their cores."""
+    """Apply --timing. Run the reproductions of bugs last, because several overload their cores."""
     if timing := config.getoption("timing"):
         items[:] = [item for item in items
                     if bool(item.get_closest_marker("timing")) == (timing == "only")]
-    items.sort(key=lambda item: item.path.parent.name == "known_issues")
+    items.sort(key=lambda item: item.path.parent.name in ("known_issues", "reproductions"))
 
 
 def pytest_unconfigure(config):

@@ -1,0 +1,13 @@
+# The clients of the scripts in the subdirectories.
+if(TESSDB_BUILD_TESTS AND NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  add_custom_target(reproduction_clients)
+  file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source STEM name)
+    add_executable(reproduction_${name} ${source})
+    target_compile_options(reproduction_${name} PRIVATE -O1 -g0 -fno-lto -Wno-unused-result)
+    target_include_directories(reproduction_${name} PRIVATE ${PROJECT_SOURCE_DIR}/include)
+    target_link_libraries(reproduction_${name} PRIVATE tessdb_shared_client)
+    add_dependencies(reproduction_clients reproduction_${name})
+  endforeach()
+endif()
