@@ -76,4 +76,6 @@ bool is_memory_exhausted() { return allowed_bytes == kMinimalStatementBytes; }
 
 void set_free_memory_checks(bool is_enabled) { checks_free_memory = is_enabled; }
 
+bool has_free_memory_checks() { return checks_free_memory; }
+
 }  // namespace tessdb::gateway

@@ -20,7 +20,9 @@ bool has_free_memory(std::uint64_t byte_count);
 void check_free_memory(std::uint64_t byte_count);
 // Returns true if even a new session would take too much.
 bool is_memory_exhausted();
-// Applies to this thread. A statement must not fail after its commit.
+// Applies to this thread, and also to the limits of buffers. A statement must not fail after its
+// commit.
 void set_free_memory_checks(bool is_enabled);
+bool has_free_memory_checks();
 
 }  // namespace tessdb::gateway

@@ -95,9 +95,6 @@ class PlanExecutor final : public RowFunctionRunner {
       RowBuffer rows(query.output.columns.size());
       run_query(query, [&](RowView row) {
         rows.add_row(row);
-        if (context_.transaction.get_commit_epoch()) {
-          return;
-        }
         check_rows(rows, "a WITH query");
         check_buffer_size(result_bytes + rows.get_byte_count(), "the WITH clause",
                           std::max(kMaxWithQueryBytes, context_.transaction.get_buffer_limit()));
@@ -308,9 +305,7 @@ class PlanExecutor final : public RowFunctionRunner {
     run_function(*call.row_function, std::vector<ValueView>(arguments.begin(), arguments.end()),
                  [&](RowView row) {
                    rows.add_row(row);
-                   if (!context_.transaction.get_commit_epoch()) {
-                     check_rows(rows, "a function or subquery in FROM");
-                   }
+                   check_rows(rows, "a function or subquery in FROM");
                  });
     return rows;
   }
@@ -330,9 +325,7 @@ class PlanExecutor final : public RowFunctionRunner {
       const RowBuffer& result = call_rows ? *call_rows : owner->results_[source.query_index];
       row.assign(inputs[input_index].begin(), inputs[input_index].end());
       for (std::size_t index = 0; index < result.size(); ++index) {
-        if (!context_.transaction.get_commit_epoch()) {
-          context_.task.yield_periodically();
-        }
+        context_.task.yield_periodically();
         std::ranges::copy(result[index], row.begin() + static_cast<std::ptrdiff_t>(source.offset));
         if (!consume(input_index, row)) {
           return;
@@ -388,15 +381,15 @@ bool is_single_read(const Plan& plan, const ExecutionContext& context) {
 }
 
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink) {
+  const bool has_write = plan.has_write();
+  if (has_write) {
+    context.transaction.record_write_statement();
+  }
   if (context.is_whole_transaction) {
     if (const std::optional<std::uint64_t> row_count =
             context.routines->run_as_program(plan, context, sink)) {
       return *row_count;
     }
-  }
-  const bool has_write = plan.has_write();
-  if (has_write) {
-    context.transaction.record_write_statement();
   }
   const auto size_guard = context.transaction.set_statement_size(has_write ? StatementSize::kBounded
                                                                            : StatementSize::kAny);
@@ -407,10 +400,7 @@ std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, Ro
   RowBuffer rows(plan.get_main_query().output.columns.size());
   const std::uint64_t row_count = PlanExecutor(plan, context).run_queries([&](RowView row) {
     rows.add_row(row);
-    if (!context.transaction.get_commit_epoch()) {
-      check_buffer_size(rows.get_byte_count(), "the result",
-                        context.transaction.get_buffer_limit());
-    }
+    check_buffer_size(rows.get_byte_count(), "the result", context.transaction.get_buffer_limit());
   });
   if (plan.may_write() && context.ends_transaction) {
     context.transaction.commit();

@@ -17,7 +17,7 @@ inline constexpr std::size_t kMaxFormattedRowBytes = 2 * kMaxBufferedRowBytes;
 // `subject`, such as "ORDER BY", names what needs the memory.
 inline void check_buffer_size(std::size_t byte_count, std::string_view subject,
                               std::size_t limit = kMaxBufferedRowBytes) {
-  if (byte_count > limit) {
+  if (byte_count > limit && has_free_memory_checks()) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "{} needs more than {} bytes of memory",
                    subject, limit);
   }

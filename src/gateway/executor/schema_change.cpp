@@ -82,6 +82,7 @@ Epoch change_schema(const CatalogChange& change, ClusterContext& cluster, Sessio
   task.check_access();
   const TransactionResult result = submit_change(change, cluster, task);
   check_change_result(change, result);
+  task.set_unreported_commit(result.get_id());
   cluster.schema.mark_outdated();
   if (waits_for_durability) {
     const auto status = task.wait_for_callback<Status>(

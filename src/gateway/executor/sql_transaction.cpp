@@ -162,7 +162,6 @@ TransactionResult SqlTransaction::execute_request(Request request, Mode mode) {
 }
 
 void SqlTransaction::add_executed_step(Step step, const OperationResult& result) {
-  has_write_statement_ |= step.is_write();
   steps_.record_result(steps_.add_step(std::move(step)), result);
 }
 
@@ -194,8 +193,8 @@ void SqlTransaction::commit() {
   }
   // All results of a read-only transaction held at its last validation.
   if (!id_ && !steps_.get_dependencies().has_write()) {
-    if (waits_for_durability_ && !is_empty() && std::exchange(has_write_statement_, false)) {
-      cluster_.wait_until_durable(task_, read_epoch_);
+    if (waits_for_durability_ && needs_durable_reads_ && read_epoch_ != Epoch()) {
+      cluster_.wait_until_durable(task_, std::exchange(read_epoch_, Epoch()));
     }
     return;
   }
@@ -204,12 +203,26 @@ void SqlTransaction::commit() {
 
 std::optional<Epoch> SqlTransaction::commit_and_restart() {
   commit();
-  task_.set_memory_checks(true);
+  const std::optional<Epoch> epoch = commit_epoch_;
+  forget_commit();
+  has_write_statement_ = false;
+  return epoch;
+}
+
+void SqlTransaction::discard_program() {
+  if (commit_epoch_) {
+    task_.set_unreported_commit(previous_commit_id_);
+  }
+  forget_commit();
+}
+
+void SqlTransaction::forget_commit() {
+  task_.resume_checks();
   statement_begin_ = {};
   discard_statement();
   id_.reset();
   has_used_id_ = false;
-  return std::exchange(commit_epoch_, std::nullopt);
+  commit_epoch_.reset();
 }
 
 bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<ConflictKey> keys) {
@@ -544,7 +557,9 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
       commit_epoch_ = result.get_epoch();
       release_leases();
       last_commit_id_ = result.get_id();
-      task_.set_memory_checks(false);
+      previous_commit_id_ = task_.get_unreported_commit();
+      task_.set_unreported_commit(last_commit_id_);
+      task_.suspend_checks();
     }
     read_epoch_ = std::max(read_epoch_, result.get_epoch());
     if (!options.allows_large_results && exceeds_remote_results_limit(result) &&

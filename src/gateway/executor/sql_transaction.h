@@ -68,6 +68,8 @@ class SqlTransaction {
   void commit();
   // Commits, and continues as an empty transaction. Returns the epoch if it has written.
   std::optional<Epoch> commit_and_restart();
+  // Continues as an empty transaction after a SingleProgram whose request has written nothing.
+  void discard_program();
   // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
   bool lock_rows(const SqlTable& table, std::vector<ConflictKey> keys);
   // Extends the locks of these rows to the cluster, unless there are too many. A session takes them
@@ -164,8 +166,13 @@ class SqlTransaction {
     }
   }
 
-  // The commit then waits for durability even if the statement finds no row to write.
-  void record_write_statement() { has_write_statement_ = true; }
+  // With set_waits_for_durability, a commit without a write then waits for what it has read.
+  void require_durable_reads() { needs_durable_reads_ = true; }
+  // Likewise, for a statement that writes unless it finds no row.
+  void record_write_statement() { has_write_statement_ = needs_durable_reads_ = true; }
+  [[nodiscard]] bool has_write_statement() const {
+    return has_write_statement_ || steps_.get_dependencies().has_write() || slices_;
+  }
   // Ends a WITH query. The statement's other queries must not depend on its writes.
   void finish_query() { query_begin_ = get_position(); }
   // Forgets the steps of the current statement, whose results the client must not have received.
@@ -237,6 +244,7 @@ class SqlTransaction {
   // With `follows_new_lock`, a repetition of the client's statement needs no shared leases.
   void check_result(const Evaluation& evaluation, bool follows_new_lock = false);
   void check_unconfirmed_tables() const;
+  void forget_commit();
 
   // write_locks.cpp
   // Both return true if a lock is new.
@@ -286,9 +294,11 @@ class SqlTransaction {
   std::map<ConflictKey, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
   std::optional<TransactionId> id_;                // From get_or_create_id.
   std::optional<TransactionId> last_commit_id_;
+  std::optional<TransactionId> previous_commit_id_;  // The unreported one before that.
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
   std::size_t tried_lease_count_ = 0;
   bool has_write_statement_ = false;
+  bool needs_durable_reads_ = false;
   bool has_used_id_ = false;
   std::optional<Epoch> commit_epoch_;
   std::size_t client_statement_index_ = 0;  // Of its first step.

@@ -8,7 +8,10 @@ namespace {
 
 // Whatever has happened to a staged table, the real one is unchanged.
 template <typename Function>
-auto report_unknown_as_aborted(Function function) {
+auto report_unknown_as_aborted(SessionTask& task, Function function) {
+  const absl::Cleanup hide_commit = [&task, id = task.get_unreported_commit()] {
+    task.set_unreported_commit(id);
+  };
   try {
     return function();
   } catch (const SqlError& error) {
@@ -38,7 +41,7 @@ void StagedTables::stage_table(const SqlTable& table, bool requires_empty_table)
     replacements_.erase(earlier);
   }
   replacements_.push_back({name, schema.name, requires_empty_table});
-  report_unknown_as_aborted([&] {
+  report_unknown_as_aborted(task_, [&] {
     cluster_.staging_leases.acquire_lease(schema.name, task_);
     return change_schema(CreateTable{schema}, cluster_, task_, false);
   });
@@ -58,7 +61,7 @@ bool StagedTables::is_staged(const SqlTable& table) const {
 }
 
 void StagedTables::run_batch(SqlTransaction& transaction, absl::FunctionRef<void()> add_writes) {
-  const std::optional<Epoch> epoch = report_unknown_as_aborted([&] {
+  const std::optional<Epoch> epoch = report_unknown_as_aborted(task_, [&] {
     transaction.set_waits_for_durability(false);
     add_writes();
     return transaction.commit_and_restart();

@@ -56,6 +56,7 @@ void ClientStream::request_drain() {
 }
 
 void ClientStream::wait_while_idle(bool is_in_transaction) {
+  task_.set_unreported_commit(std::nullopt);
   if (input_offset_ == input_.size()) {
     is_between_transactions_ = !is_in_transaction;
     if (is_draining_) {
@@ -73,7 +74,10 @@ FrontendMessage ClientStream::peek_message() {
 }
 
 FrontendMessage ClientStream::read_message() {
-  task_.check_shutdown();
+  // The Sync after a commit still gets its answer.
+  if (!task_.get_unreported_commit()) {
+    task_.check_shutdown();
+  }
   const FrontendMessage message = peek_message();
   input_offset_ += 1 + kLengthSize + message.payload.size();
   return message;

@@ -47,15 +47,15 @@ void QueryProtocol::serve_messages() {
       }
       handle_message(message);
     } catch (const SqlError& error) {
-      append_report(output_, "ERROR", error);
+      append_report(output_, "ERROR", session_.explain_error(error));
       session_.fail_transaction();
       unstarted_query_.reset();
       skips_until_sync = true;
     }
+    session_.resume_checks();
     if (message.type == frontend::kSync || message.type == frontend::kQuery ||
         message.type == frontend::kFunctionCall) {
       skips_until_sync = false;
-      session_.resume_memory_checks();
       send_ready();
     } else if (skips_until_sync) {
       stream_.flush_output();

@@ -37,6 +37,9 @@ class ProgramExecution {
 
   // Returns the reason if the program does not apply.
   const Bailout* execute_request() {
+    if (program_.has_write) {
+      context_.transaction.record_write_statement();
+    }
     if (const Bailout* bailout = compute_inputs()) {
       return bailout;
     }
@@ -82,6 +85,9 @@ class ProgramExecution {
       } else if (effect->kind == Kind::kRaise) {
         notices.push_back({effect->severity, make_raised_error(row)});
       }
+    }
+    if (error && !context_.begins_block) {
+      context_.transaction.discard_program();  // The guard of the error has skipped all writes.
     }
     if (is_dry_run_ && !error && is_true(program_.has_lasting_write)) {
       return false;
@@ -385,7 +391,7 @@ std::optional<std::uint64_t> ProgramSource::run_program(const std::vector<Value>
       if (!execution.apply_effects(runner, rows)) {
         bailout_count = previous_count;
         if (!context.begins_block) {
-          context.transaction.commit_and_restart();
+          context.transaction.discard_program();
         }
         break;
       }

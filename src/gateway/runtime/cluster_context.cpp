@@ -4,6 +4,7 @@
 #include "engine/program/sequences.h"
 #include "gateway/planner/plan_cache.h"
 #include "gateway/routine/prepared_query.h"
+#include "gateway/routine/write_analysis.h"
 
 namespace tessdb::gateway {
 
@@ -11,7 +12,8 @@ ClusterContext::ClusterContext(AsyncClient& client, RowLockTable& row_locks)
     : client(client),
       row_locks(row_locks),
       plans(std::make_shared<PlanCache>()),
-      routines(std::make_shared<RoutineCache>()) {}
+      routines(std::make_shared<RoutineCache>()),
+      write_analysis(std::make_shared<WriteAnalysis>()) {}
 
 void ClusterContext::refresh_schema(SessionTask& task) {
   schema.update_tables(call_client<SchemaSnapshot>(task, &AsyncClient::get_schema_async));

@@ -15,6 +15,7 @@ namespace tessdb::gateway {
 
 class PlanCache;
 class RoutineCache;
+class WriteAnalysis;
 
 // What the sessions of one thread share.
 struct ClusterContext {
@@ -57,6 +58,7 @@ struct ClusterContext {
   SchemaCache schema;
   std::shared_ptr<PlanCache> plans;
   std::shared_ptr<RoutineCache> routines;
+  std::shared_ptr<WriteAnalysis> write_analysis;
   StagingLeases staging_leases{*this};
   FrequencySketch<4096, 8192> write_frequencies;
   boost::unordered_flat_map<std::string, PreparedTransaction> program_cache;

@@ -80,20 +80,18 @@ class GatewayWorker::Session {
       if (end.code.empty()) {
         return;
       }
-      append_report(stream.get_output(), "FATAL", SqlError(end.code, "{}", end.reason));
+      report_fatal_error(SqlError(end.code, "{}", end.reason));
     } catch (const SqlError& error) {
       ++gateway_.rejection_count;
       spdlog::warn("rejected the connection from {}: {}", tessdb::to_string(peer_),
                    quote_excerpt(error.what(), 1000));
-      append_report(stream.get_output(), "FATAL", error);
+      report_fatal_error(error);
     } catch (const std::bad_alloc&) {
-      append_report(stream.get_output(), "FATAL",
-                    SqlError(sqlstate::kOutOfMemory, "the gateway is out of memory"));
+      report_fatal_error(SqlError(sqlstate::kOutOfMemory, "the gateway is out of memory"));
     } catch (const std::exception& error) {
       spdlog::error("session of {} failed: {}", tessdb::to_string(peer_),
                     quote_excerpt(error.what(), 1000));
-      append_report(stream.get_output(), "FATAL",
-                    SqlError(sqlstate::kInternalError, "{}", error.what()));
+      report_fatal_error(SqlError(sqlstate::kInternalError, "{}", error.what()));
     }
     try {
       stream.set_deadline(read_clock());
@@ -101,6 +99,10 @@ class GatewayWorker::Session {
     } catch (const ConnectionEnd&) {
       // The client is gone or does not read.
     }
+  }
+
+  void report_fatal_error(const SqlError& error) {
+    append_report(stream.get_output(), "FATAL", task.mask_error(error));
   }
 
   void serve_connection() {

@@ -3,7 +3,6 @@
 #include "gateway/memory_growth.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/process_memory.h"
-#include "gateway/sql_error.h"
 #include "io/poller.h"
 
 namespace tessdb::gateway {
@@ -30,13 +29,29 @@ void SessionTask::run() {
   is_ready_ = false;
   yield_time_ = kNever;
   set_memory_growth(0);
-  set_free_memory_checks(checks_memory_);
+  set_free_memory_checks(!are_checks_suspended_);
   fiber_.resume();
 }
 
-void SessionTask::set_memory_checks(bool is_enabled) {
-  checks_memory_ = is_enabled;
-  set_free_memory_checks(is_enabled);
+void SessionTask::suspend_checks() {
+  are_checks_suspended_ = true;
+  set_free_memory_checks(false);
+}
+
+void SessionTask::resume_checks() {
+  are_checks_suspended_ = false;
+  set_free_memory_checks(true);
+}
+
+SqlError SessionTask::mask_error(const SqlError& error) const {
+  if (!unreported_commit_ || error.code == sqlstate::kTransactionResolutionUnknown) {
+    return error;
+  }
+  SqlError masked(sqlstate::kTransactionResolutionUnknown,
+                  "transaction {} committed, but its request then failed with {}: {}",
+                  *unreported_commit_, error.code, error.what());
+  masked.detail = tessdb::to_string(*unreported_commit_);
+  return masked;
 }
 
 void SessionTask::wait_for_wake(TimePoint wake_time) {
@@ -67,6 +82,9 @@ void SessionTask::check_shutdown() const {
 }
 
 void SessionTask::check_interrupts() {
+  if (are_checks_suspended_) {
+    return;
+  }
   check_shutdown();
   if (is_cancel_requested_.exchange(false)) {
     throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to user request");

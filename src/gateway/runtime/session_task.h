@@ -8,6 +8,8 @@
 
 #include "common/time.h"
 #include "gateway/runtime/fiber.h"
+#include "gateway/sql_error.h"
+#include "tessdb/ids.h"
 
 namespace tessdb::gateway {
 
@@ -52,8 +54,18 @@ class SessionTask {
   void discard_cancel_request() { is_cancel_requested_ = false; }
   // A `timeout` of zero is none.
   void begin_statement(Duration timeout);
-  // Like set_free_memory_checks, for this task.
-  void set_memory_checks(bool is_enabled);
+  // Call it once a write has committed. Until resume_checks, no limit, cancellation, timeout or
+  // shutdown fails the statement.
+  void suspend_checks();
+  void resume_checks();
+  [[nodiscard]] bool are_checks_suspended() const { return are_checks_suspended_; }
+  // The last commit since the client has had all answers.
+  void set_unreported_commit(std::optional<TransactionId> id) { unreported_commit_ = id; }
+  [[nodiscard]] std::optional<TransactionId> get_unreported_commit() const {
+    return unreported_commit_;
+  }
+  // Returns 08007 after an unreported commit, because any other `error` would deny that commit.
+  [[nodiscard]] SqlError mask_error(const SqlError& error) const;
   // Returns zero if the statement has no timeout.
   [[nodiscard]] Duration get_remaining_time() const;
   // Throws ConnectionEnd with 57P01 after request_shutdown.
@@ -99,9 +111,10 @@ class SessionTask {
   std::function<void()> request_wake_;
   std::function<void()> check_access_ = [] {};
   std::optional<std::string> shutdown_reason_;
+  std::optional<TransactionId> unreported_commit_;
   std::uint32_t iteration_count_ = 0;
   bool is_ready_ = false;
-  bool checks_memory_ = true;
+  bool are_checks_suspended_ = false;
   std::atomic<bool> is_cancel_requested_ = false;
   TimePoint wake_time_ = kNever;
   TimePoint yield_time_ = kNever;  // It is set by the first yield_if_due after a wait.

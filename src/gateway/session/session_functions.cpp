@@ -28,13 +28,34 @@ void SqlSession::record_commit(Epoch epoch) {
   settings_.mark_client();
 }
 
+bool SqlSession::has_uncommitted_write() const {
+  return staged_tables_ ||
+         (transaction_ && transaction_->has_write_statement() && !transaction_->get_commit_epoch());
+}
+
+// The plan has no FROM and no other clause, so the query cannot fail.
+bool SqlSession::is_last_commit_epoch_query(const Plan& plan) {
+  const Query& query = plan.get_main_query();
+  const OutputPlan& output = query.output;
+  return plan.queries.size() == 1 && !query.write && query.sources.empty() &&
+         query.filter.empty() && !output.combines_rows() && !output.limit && !output.offset &&
+         output.values.size() == 1 && output.values[0]->is_function(SqlFunction::kSessionCall) &&
+         output.values[0]->index == static_cast<std::uint32_t>(SessionFunction::kLastCommitEpoch);
+}
+
 Value SqlSession::get_last_commit_epoch() const {
+  if (has_uncommitted_write()) {
+    throw SqlError(sqlstate::kObjectNotInPrerequisiteState,
+                   "the last write of this session has not committed yet, so it has no epoch")
+        .with_hint("Call tessdb_last_commit_epoch() after COMMIT.");
+  }
   if (may_have_other_client_) {
     throw SqlError(
         sqlstate::kObjectNotInPrerequisiteState,
         "the last commit of this session may be that of another client of a connection pool")
         .with_hint(
-            "Call tessdb_last_commit_epoch() in the query string that commits, or use SET LOCAL "
+            "End the query string that commits with SELECT tessdb_last_commit_epoch(), or use SET "
+            "LOCAL "
             "tessdb.wait_for_durability. Without a pool, do not set DateStyle between the commit "
             "and the call.");
   }

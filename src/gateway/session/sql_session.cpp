@@ -12,6 +12,7 @@
 #include "gateway/memory_growth.h"
 #include "gateway/planner/plan_cache.h"
 #include "gateway/routine/routine_runner.h"
+#include "gateway/routine/write_analysis.h"
 #include "io/poller.h"
 #include "security/user_store.h"
 
@@ -129,6 +130,11 @@ std::string SqlSession::execute_statement(SqlStatement& statement,
                                           StatementChannel& channel) {
   cluster_.statement_count.add();
   begin_statement(statement);
+  // The commit of the earlier statements would follow at once, and its epoch is the one meant.
+  if (ends_batch && state_ == State::kIdle && has_uncommitted_write() && statement.plan &&
+      is_plannable(statement.node) && is_last_commit_epoch_query(*statement.plan)) {
+    end_transaction(true);
+  }
   get_transaction().begin_statement(!savepoints_.empty());
   const Invocation invocation{statement, parameters,
                               ends_batch && state_ == State::kIdle && !staged_tables_, channel};
@@ -185,7 +191,7 @@ void SqlSession::check_not_failed(const SqlStatement& statement) const {
 
 void SqlSession::begin_statement(const SqlStatement& statement) {
   check_not_failed(statement);
-  resume_memory_checks();
+  resume_checks();
   task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
   task_.yield_periodically();
   if (!ends_failed_block(statement.node)) {
@@ -391,9 +397,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
   const bool is_first = transaction.is_empty();
   bool has_sent_row = !is_repeatable;
   const auto send_row = [&](RowView row) {
-    if (!transaction.get_commit_epoch()) {
-      task_.yield_periodically();
-    }
+    task_.yield_periodically();
     has_sent_row = true;
     history_.record_row(row);
     sink(row);
@@ -414,6 +418,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     }
     routines.check_access(*plan);
     routines.take_notices();
+    record_possible_writes(invocation.statement, *plan);
     transaction.begin_client_statement(!invocation.ends_transaction &&
                                        may_write(identity_.role, identity_.grants));
     if (!is_whole_transaction) {
@@ -439,6 +444,9 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
       history_.finish_attempt(invocation.parameters, row_count);
       return row_count;
     } catch (const SqlError& error) {
+      if (transaction.get_commit_epoch()) {
+        throw task_.mask_error(error);
+      }
       const bool is_conflict = is_first || transaction.has_client_statement_conflict()
                                    ? error.code == sqlstate::kSerializationFailure
                                    : dynamic_cast<const StatementConflict*>(&error) != nullptr;
@@ -469,6 +477,17 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     }
     block_conflict ? repeat_block(*block_conflict) : transaction.discard_statement();
     task_.sleep_for(attempt < kImmediateRetryCount ? 0ms : 1ms);
+  }
+}
+
+// A call that finds its work done reaches no write, but must wait until that work is durable.
+void SqlSession::record_possible_writes(const SqlStatement& statement, const Plan& plan) {
+  // While the setting is off the analysis is omitted, although it may be on by the commit.
+  if (plan.calls_routines &&
+      (!settings_.is_enabled(Setting::kWaitForDurability) ||
+       cluster_.write_analysis->can_reach_write(statement.tree->get_statement_sql(statement.node),
+                                                cluster_.schema))) {
+    get_transaction().require_durable_reads();
   }
 }
 

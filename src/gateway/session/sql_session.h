@@ -90,7 +90,11 @@ class SqlSession final : public SessionContext {
   // Call it for each ReadyForQuery without a transaction, at which a pool takes the session back.
   void release_client() { may_have_other_client_ |= settings_.get_pool_marker().is_shared(); }
   // Call it once the results of the last commit are formatted.
-  void resume_memory_checks() { task_.set_memory_checks(true); }
+  void resume_checks() { task_.resume_checks(); }
+  // Returns what the client learns of an error of the current statement, which may have committed.
+  [[nodiscard]] SqlError explain_error(const SqlError& error) const {
+    return task_.are_checks_suspended() ? task_.mask_error(error) : error;
+  }
   // Throws 25P02 if the transaction has failed, unless `statement` ends that state.
   void check_not_failed(const SqlStatement& statement) const;
 
@@ -135,6 +139,7 @@ class SqlSession final : public SessionContext {
   // Unless it `is_repeatable`, the statement runs once, as a large one.
   std::uint64_t run_with_retries(const Invocation& invocation, RowSink sink, PlanRunner run,
                                  bool is_repeatable = true);
+  void record_possible_writes(const SqlStatement& statement, const Plan& plan);
   void send_routine_notices(const Invocation& invocation, RoutineRunner& routines);
   std::string execute_query(const Invocation& invocation);
 
@@ -149,6 +154,8 @@ class SqlSession final : public SessionContext {
 
   // session_functions.cpp
   void record_commit(Epoch epoch);
+  [[nodiscard]] bool has_uncommitted_write() const;
+  static bool is_last_commit_epoch_query(const Plan& plan);
   [[nodiscard]] Value get_last_commit_epoch() const;
   Value apply_set_config(const std::vector<Value>& arguments);
   Value advance_sequence(const std::vector<Value>& arguments);

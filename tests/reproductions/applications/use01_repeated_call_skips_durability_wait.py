@@ -5,7 +5,6 @@ An idempotent top-up is repeated in a transaction block (the default of psycopg)
 attempt still waits for durability. The power fails after the COMMIT has returned. The epoch
 interval only makes the timing reliable. Control: the same call in autocommit mode.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import repeat_top_up_before_power_loss
 from reproductions.common import require, run_reproduction

@@ -4,7 +4,6 @@ epoch.
 The manual and the hint of 55000 advise that call. One query string is one transaction, so the call
 runs before the commit. An error is a correct answer. Control: the string has BEGIN and COMMIT.
 """
-# Known issue: expected to fail.
 
 import time
 

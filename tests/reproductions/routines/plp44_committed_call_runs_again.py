@@ -3,7 +3,6 @@
 A debit commits, and its 20 MB of notices then exceed a limit. The gateway runs the call again and
 answers 80, while the stored balance is 90. The control has short notices.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_reproduction
 

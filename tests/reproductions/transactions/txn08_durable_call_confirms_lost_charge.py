@@ -6,7 +6,6 @@ pending. The repeated call, in a block with wait_for_durability, answers `alread
 COMMIT returns. All nodes then lose their memory. The charge must exist after the recovery.
 Control: the repeated call runs in autocommit mode.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import require, run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway, wait_until

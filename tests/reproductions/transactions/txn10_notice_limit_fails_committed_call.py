@@ -2,7 +2,6 @@
 
 A compiled function debits an account, and raises 20 notices of 1 MB. Control: notices of 100 bytes.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

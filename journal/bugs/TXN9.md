@@ -1,0 +1,3 @@
+# TXN9
+
+See [PLP44](PLP44.md), which has the same cause.

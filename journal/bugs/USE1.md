@@ -1,0 +1,3 @@
+# USE1
+
+See [TXN8](TXN8.md), which has the same cause.
