@@ -39,6 +39,14 @@ struct PrimaryPartition {
     }
   }
 
+  // For a return from being offline. The partition's last writes are much older, so the present
+  // time must not count as the end of their epoch.
+  void advance_epoch_without_time(Epoch epoch) {
+    if (epoch > state.get_epoch()) {
+      append_record(EpochAdvanceRecord{epoch});
+    }
+  }
+
   // Returns true if its reply and its records would leave capacity for small requests.
   [[nodiscard]] bool can_start_large_request(bool is_write) const {
     return replies.get_queued_bytes() <= environment.settings.pending_reply_bytes / 2 &&

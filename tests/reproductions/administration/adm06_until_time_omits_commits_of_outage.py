@@ -3,7 +3,6 @@
 Group 1 is offline for 10 s while group 0 keeps committing. TIME is 1 s before group 1 returns. The
 script allows 1 s for an epoch. Control: only one node of group 1 is killed, so it stays online.
 """
-# Known issue: expected to fail.
 
 import time
 

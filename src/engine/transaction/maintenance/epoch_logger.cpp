@@ -53,6 +53,7 @@ EpochLogger::EpochLogger(PrimaryPartition& primary)
     : primary_(primary), first_epoch_(get_first_epoch(primary.environment.view)) {
   if (const std::optional<Seal>& seal = primary_.environment.view.get_group(primary_.id).seal) {
     first_epoch_ = std::max(first_epoch_, seal->resume_epoch);
+    primary_.advance_epoch_without_time(first_epoch_);
   }
   primary_.advance_epoch(first_epoch_);
   last_expiry_check_ = primary_.state.get_epoch();
