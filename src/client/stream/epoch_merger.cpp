@@ -1,10 +1,31 @@
 #include "client/stream/epoch_merger.h"
 
+#include <set>
+
 #include "common/errors.h"
 #include "engine/program/staged_table_name.h"
 #include "engine/records/write_set.h"
 
 namespace tessdb {
+namespace {
+
+bool has_sequence_write(const BatchStep& step) {
+  std::set<TableId> sequence_tables;
+  for (const auto& [name, table] : step.catalog.get_tables()) {
+    if (table->sequences != nullptr) {
+      sequence_tables.insert(table->sequences->id);
+    }
+  }
+  bool has_write = false;
+  for (const std::string& write_set : step.write_sets) {
+    visit_writes(write_set, [&](const RowWrite& write) {
+      has_write = has_write || sequence_tables.contains(write.table);
+    });
+  }
+  return has_write;
+}
+
+}  // namespace
 
 EpochMerger::EpochMerger(Start start, std::size_t partition_count)
     : subscription_(std::move(start.subscription)),
@@ -40,11 +61,11 @@ Result<std::shared_ptr<const BatchContents>> EpochMerger::merge_batch(const View
   };
   for (const Epoch closed = get_closed_epoch();
        merged_->epoch < closed &&
-       !((has_visible_step_ || has_catalog_change_) && can_end_batch());) {
+       !((has_visible_step_ || has_hidden_change_) && can_end_batch());) {
     TESSDB_RETURN_IF_ERROR(merge_epoch(find_next_epoch(closed)));
     if (merged_->epoch <= position_) {
       steps_.clear();
-      has_catalog_change_ = false;
+      has_hidden_change_ = false;
       if (std::exchange(has_visible_step_, false)) {
         last_change_epoch_ = std::max(last_change_epoch_, merged_->epoch);
       }
@@ -117,11 +138,15 @@ Status EpochMerger::merge_epoch(Epoch epoch) {
     if (!step.catalog_change.empty()) {
       TESSDB_ASSIGN_OR_RETURN(next_catalog, catalog.replay_logged_change(step.catalog_change));
       catalog = std::move(next_catalog);
-      has_catalog_change_ = true;
+      has_hidden_change_ = true;
     }
     step.next_catalog = catalog;
     track_staged_tables(step);
     has_visible_step_ = has_visible_step_ || has_visible_change(step, *subscription_);
+    // Only a subscription of all tables can feed an archive.
+    if (!has_visible_step_ && !has_hidden_change_ && subscription_->tables.empty()) {
+      has_hidden_change_ = has_sequence_write(step);
+    }
   }
   set_merged_point(epoch, std::move(catalog));
   return {};
@@ -177,7 +202,7 @@ void EpochMerger::set_merged_point(Epoch epoch, Catalog catalog) {
 
 std::shared_ptr<const BatchContents> EpochMerger::finish_batch() {
   position_ = merged_->epoch;
-  has_catalog_change_ = false;
+  has_hidden_change_ = false;
   if (std::exchange(has_visible_step_, false)) {
     last_change_epoch_ = position_;
   }

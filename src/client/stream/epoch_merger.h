@@ -31,9 +31,9 @@ class EpochMerger {
   [[nodiscard]] Epoch get_position() const { return position_; }
   [[nodiscard]] const SubscriptionIdentity& get_subscription() const { return *subscription_; }
 
-  // Returns the next epoch that has visible changes or a catalog change, or else all closed ones as
-  // one batch, or null. Its steps have every write since the previous batch. After an error the
-  // merger is unusable.
+  // Returns the next epoch that changes visible rows, the catalog or a sequence, or else all closed
+  // ones as one batch, or null. Its steps have every write since the previous batch. After an error
+  // the merger is unusable.
   Result<std::shared_ptr<const BatchContents>> merge_batch(const View& view);
 
  private:
@@ -56,7 +56,8 @@ class EpochMerger {
   Timestamp time_;
   std::vector<BatchStep> steps_;  // Those after `position_`.
   bool has_visible_step_ = false;
-  bool has_catalog_change_ = false;  // Also in those steps.
+  // Those steps change the catalog or a sequence, which an archive must date exactly.
+  bool has_hidden_change_ = false;
 };
 
 }  // namespace tessdb

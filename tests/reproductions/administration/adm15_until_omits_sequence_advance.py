@@ -4,7 +4,6 @@ Rows are loaded with their IDs, and `setval` moves the sequence past them. The w
 4 s later, and the target is 2 s after `setval`. The archive runs with --once. Control: a row of
 another table is written right after `setval`.
 """
-# Known issue: expected to fail.
 
 import time
 
