@@ -67,7 +67,7 @@ Status commit_temporary_file(int descriptor, const std::string& temporary_path,
 
 Status replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
   const std::filesystem::path target = std::filesystem::absolute(resolve_links(path));
-  std::string temporary_path = target.native() + ".XXXXXX";
+  std::string temporary_path = target.native() + ".partial-XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) {
     return make_system_error("create", path.native());

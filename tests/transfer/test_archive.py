@@ -215,3 +215,39 @@ def test_archive_continues_after_a_gap_and_removes_what_is_past_its_retention(st
 
     other = start_cluster(node_count=2, settings=STABLE_VIEW_SETTINGS)
     assert "another directory" in other.run_command("archive", directory, check=False).stderr
+
+
+def test_archive_removes_only_its_own_files(source, tmp_path):
+    directory = tmp_path / "archive"
+    create_numbers(source)
+    update_archive(source, directory)
+    expired_path, = directory.glob("backup-*")
+    kept_names = {"backup-20270110.1530", "changes-1.1", "index.before", "backup-2.7.partial-1"}
+    for name in (*kept_names, "backup-next.partial-a1b2c3", "index.partial-a1b2c3"):
+        (directory / name).write_text(name)
+    update_archive(source, directory, "--retention", "1us", "--backup-interval", "1us")
+    assert not expired_path.exists()
+    expired_path.write_text("returned from a tape")
+    update_archive(source, directory)
+    assert all((directory / name).read_text() == name for name in kept_names)
+    assert expired_path.exists() and not list(directory.glob("*a1b2c3"))
+
+
+@pytest.mark.parametrize("statement", ["SELECT setval('ticket', 700)",
+                                       "SELECT nextval('ticket') FROM generate_series(1, 700)"])
+def test_point_has_the_sequence_positions_of_its_epoch(start_cluster, source, tmp_path, statement):
+    directory = tmp_path / "archive"
+    create_numbers(source)
+    with open_gateway(source) as gateway:
+        gateway.run_psql("CREATE SEQUENCE ticket")
+        update_archive(source, directory)
+        gateway.run_psql(statement)
+    source.wait_for_durable_epochs(3)
+    target_epoch = source.get_status()["durable_epoch"]
+    source.wait_for_durable_epochs(3)
+    insert_number(source, 1)
+    update_archive(source, directory)
+    target = start_cluster(node_count=2, settings=STABLE_VIEW_SETTINGS)
+    target.run_command("restore", directory, "--until", target_epoch)
+    with open_gateway(target) as gateway:
+        assert int(gateway.run_psql("SELECT nextval('ticket')")) > 700

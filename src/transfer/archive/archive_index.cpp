@@ -70,15 +70,16 @@ std::vector<ArchiveRange> ArchiveIndex::list_ranges() const {
 bool ArchiveIndex::remove_expired_files(Timestamp time) {
   const std::size_t file_count = backups.size() + segments.size();
   while (backups.size() > 1 && backups[1].point.get_time() <= time) {
+    unlisted_files.push_back(backups.front().get_file_name());
     backups.erase(backups.begin());
   }
   if (!backups.empty() && !segments.empty()) {
     const Epoch needed_epoch =
         std::ranges::min(backups, {}, &ArchivedBackup::stream_epoch).stream_epoch;
-    segments.erase(segments.begin(), std::find_if(segments.begin(), segments.end() - 1,
-                                                  [&](const ArchivedSegment& segment) {
-                                                    return segment.end.epoch > needed_epoch;
-                                                  }));
+    while (segments.size() > 1 && segments.front().end.epoch <= needed_epoch) {
+      unlisted_files.push_back(segments.front().get_file_name());
+      segments.erase(segments.begin());
+    }
   }
   return backups.size() + segments.size() < file_count;
 }
@@ -110,12 +111,10 @@ Status write_archive_index(const std::filesystem::path& directory, ArchiveIndex&
   return {};
 }
 
-bool is_temporary_index_file(std::string_view name) {
-  constexpr std::string_view kSuffix = ".XXXXXX";
-  return std::ranges::any_of(kIndexFileNames, [&](std::string_view final_name) {
-    return name.size() == final_name.size() + kSuffix.size() && name.starts_with(final_name) &&
-           name[final_name.size()] == '.';
-  });
+bool is_temporary_archive_file(std::string_view name) {
+  const std::string_view final_name = name.substr(0, name.find(".partial-"));
+  return final_name == kRunningBackupName ||
+         (final_name != name && std::ranges::count(kIndexFileNames, final_name) > 0);
 }
 
 bool is_archive_data_file(std::string_view name) {

@@ -61,8 +61,8 @@ struct ArchiveIndex {
   // Returns the consecutive segments from the one that has the changes after `epoch`.
   [[nodiscard]] std::vector<ArchivedSegment> list_segments_after(Epoch epoch) const;
   [[nodiscard]] std::vector<ArchiveRange> list_ranges() const;
-  // Keeps what is needed to restore every point from `time` on. Returns true if it removes
-  // anything.
+  // Keeps what is needed to restore every point from `time` on. Returns true if it moves
+  // anything to `unlisted_files`.
   bool remove_expired_files(Timestamp time);
 
   std::uint64_t sequence = 0;  // Increases with each write.
@@ -71,6 +71,9 @@ struct ArchiveIndex {
   bool is_following = false;
   std::vector<ArchivedSegment> segments{};  // Both are in ascending order.
   std::vector<ArchivedBackup> backups{};
+  // The names of files that the archive is about to list, or has given up. It removes only those
+  // and its temporary files, because an operator's file can have a name of the same form.
+  std::vector<std::string> unlisted_files{};
 };
 
 // Returns the newer of the two copies that is intact, or kNotFound if neither exists.
@@ -79,7 +82,7 @@ Result<ArchiveIndex> read_archive_index(const std::filesystem::path& directory);
 Status write_archive_index(const std::filesystem::path& directory, ArchiveIndex& index);
 // Returns true if an archive can have created a file of this name, other than its index.
 bool is_archive_data_file(std::string_view name);
-// Returns true for what an interrupted write_archive_index leaves.
-bool is_temporary_index_file(std::string_view name);
+// Returns true for what an interrupted backup or write_archive_index leaves.
+bool is_temporary_archive_file(std::string_view name);
 
 }  // namespace tessdb::transfer

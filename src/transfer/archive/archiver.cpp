@@ -115,21 +115,22 @@ class Archiver {
 
   // Precondition: no backup is running, and the stored index has the open segment.
   Status remove_unlisted_files() {
-    std::set<std::string> listed;
+    std::set<std::string> names(index_.unlisted_files.begin(), index_.unlisted_files.end());
     for (const ArchivedSegment& segment : index_.segments) {
-      listed.insert(segment.get_file_name());
+      names.erase(segment.get_file_name());
     }
     for (const ArchivedBackup& backup : index_.backups) {
-      listed.insert(backup.get_file_name());
+      names.erase(backup.get_file_name());
     }
     for (const std::string& name : list_file_names()) {
       if (const std::string path = options_.directory / name;
-          (is_archive_data_file(name) || is_temporary_index_file(name)) && !listed.contains(name) &&
-          unlink(path.c_str()) != 0) {
+          (names.contains(name) || is_temporary_archive_file(name)) && unlink(path.c_str()) != 0) {
         return make_system_error("remove", path);
       }
     }
-    return {};
+    return std::exchange(index_.unlisted_files, {}).empty()
+               ? Status()
+               : write_archive_index(options_.directory, index_);
   }
 
   [[nodiscard]] Status explain_stream_error(const Status& error) const {
@@ -183,11 +184,14 @@ class Archiver {
   Status archive_batch(const ChangeBatch& batch) {
     const BatchContents& contents = batch.get_contents();
     if (!writer_) {
+      index_.unlisted_files.push_back(ArchivedSegment{position_}.get_file_name());
+      TESSDB_RETURN_IF_ERROR(write_archive_index(options_.directory, index_));
       TESSDB_ASSIGN_OR_RETURN(
           writer, SegmentFileWriter::create(
                       options_.directory, position_,
                       contents.steps.empty() ? contents.catalog : contents.steps.front().catalog));
       writer_ = std::move(writer);
+      index_.unlisted_files.pop_back();
       index_.segments.emplace_back();
       index_.is_following = true;
     }
@@ -253,6 +257,12 @@ class Archiver {
     const auto result = backup_->poll_result(index_.segments.back().end);
     if (!result) {
       return false;
+    }
+    if (result->is_ok()) {
+      index_.unlisted_files.push_back((*result)->get_file_name());
+      TESSDB_RETURN_IF_ERROR(save_progress());
+      has_unsaved_batch_ = true;
+      index_.unlisted_files.pop_back();
     }
     backup_.reset();
     // A promotion or a declaration may have lost the epoch after it was durable.

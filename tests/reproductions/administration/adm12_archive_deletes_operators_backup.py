@@ -3,7 +3,6 @@
 The operator keeps a backup named `backup-YYYYMMDD.HHMM` in the archive's directory. A refusal
 of `archive` that keeps the file passes. Control: the name is `backup-YYYYMMDD-HHMM`.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import run_tool, start_cluster
 from reproductions.common import require, run_reproduction
