@@ -263,9 +263,11 @@ void Program::for_each_row(const OperationBuilder& source, std::uint32_t max_row
   evaluate({});
   operations.back().conditions.push_back(
       {source.get_row_count() <= max_row_count, ConditionAction::kExceedLimit});
-  // A longer program is refused anyway, so it is not built.
-  for (std::uint32_t index = 0; index < max_row_count && operations.size() <= kMaxOperationCount;
-       ++index) {
+  for (std::uint32_t index = 0; index < max_row_count; ++index) {
+    // Every longer program is refused, so the remaining iterations are not built.
+    if (operations.size() > kMaxOperationCount + kMaxValidationCount) {
+      return;
+    }
     when(source.get_row_count() > index, [&] { add_operations(LoopRow(source, index)); });
   }
 }

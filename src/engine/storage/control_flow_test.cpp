@@ -170,5 +170,25 @@ TEST_P(ControlFlowTest, FailurePrecedesTheKeyErrorOfALaterOperation) {
   EXPECT_EQ(run_program({0}), "condition_failed");
 }
 
+TEST_P(ControlFlowTest, LoopBesideValidationsRunsEveryIterationOrIsRefused) {
+  const auto build_loop = [](std::uint32_t row_count, std::uint32_t validation_count) {
+    Program program;
+    for (std::uint32_t index = 0; index < validation_count; ++index) {
+      program.read("account", {1}).only_if(false).expect_result(Bytes{"unused"});
+    }
+    program.for_each_row(program.read_list(parameter(0)), row_count, [&](const LoopRow&) {
+      program.update("account", {2}).set("balance", column("balance") + 1);
+    });
+    return program;
+  };
+  constexpr std::uint32_t kRowCount = kMaxOperationCount - 2;
+  const Value list = encode_list(std::vector<Value>(kRowCount, 0));
+  EXPECT_EQ(database_.commit(build_loop(kRowCount + 1, 1), {list}).get_code(),
+            ErrorCode::kLimitExceeded);
+  EXPECT_EQ(read_balance(2), "20;");
+  EXPECT_EQ(to_string(database_.commit(build_loop(kRowCount, 100), {list})), "ok");
+  EXPECT_EQ(read_balance(2), std::to_string(20 + kRowCount) + ";");
+}
+
 }  // namespace
 }  // namespace tessdb
