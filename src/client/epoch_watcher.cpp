@@ -5,8 +5,9 @@
 
 namespace tessdb {
 
-void EpochWatcher::watch_epoch(Epoch epoch, Wait wait, ResultCallback<Answer> callback) {
-  waiters_.push_back({epoch, wait, context_.compute_deadline(), std::move(callback)});
+void EpochWatcher::watch_epoch(Epoch epoch, Wait wait, TimePoint deadline,
+                               ResultCallback<Answer> callback) {
+  waiters_.push_back({epoch, wait, deadline, std::move(callback)});
   has_new_waiter_ = true;
   next_poll_time_ = context_.now;
 }

@@ -23,7 +23,10 @@ class EpochWatcher {
   EpochWatcher(ClientContext& context, ViewTracker& views) : context_(context), views_(views) {}
 
   // Answers from the next notification or from the first one that decides `wait`.
-  void watch_epoch(Epoch epoch, Wait wait, ResultCallback<Answer> callback);
+  void watch_epoch(Epoch epoch, Wait wait, ResultCallback<Answer> callback) {
+    watch_epoch(epoch, wait, context_.compute_deadline(), std::move(callback));
+  }
+  void watch_epoch(Epoch epoch, Wait wait, TimePoint deadline, ResultCallback<Answer> callback);
 
   void handle_notification(const EpochNotification& notification);
   TimePoint poll();

@@ -80,13 +80,14 @@ void TransactionCall::handle_reply(const Message& message) {
 }
 
 void TransactionCall::handle_execute_reply(ExecuteReply& reply) {
+  observe_result_epoch(reply.epoch);
+  if (reply.status.get_code() == ErrorCode::kResultsDiscarded) [[unlikely]] {
+    return handle_discarded_results(reply.epoch);
+  }
   TransactionResult& result = client_.reply_result;
   result.encoded_results_ = {};
   result.summary_.failed_operation.reset();
-  result.summary_.are_results_discarded = reply.status.get_code() == ErrorCode::kResultsDiscarded;
-  if (result.summary_.are_results_discarded) [[unlikely]] {
-    reply.status = {};
-  } else if (reply.status.is_ok()) {
+  if (reply.status.is_ok()) {
     if (Status status = result.results_.parse(reply.results.bytes); !status.is_ok()) {
       return target.is_write ? complete_without_results(reply.epoch)
                              : handle_failure(std::move(status));
@@ -96,16 +97,37 @@ void TransactionCall::handle_execute_reply(ExecuteReply& reply) {
   } else if (reply.failed_operation_index != kNoOperationIndex) {
     result.summary_.failed_operation = reply.failed_operation_index;
   }
-  ClientContext& context = client_.context;
-  if (reply.epoch > context.last_seen_epoch) {
-    context.last_seen_epoch = reply.epoch;
-    context.observe_epoch(reply.epoch);
-  }
   result.summary_.epoch = reply.epoch;
   result.summary_.schema_version = schema_version_;
   result.summary_.status = std::move(reply.status);
   result.read_set_ = reply.read_set;
   complete(result);
+}
+
+void TransactionCall::observe_result_epoch(Epoch epoch) {
+  if (ClientContext& context = client_.context; epoch > context.last_seen_epoch) {
+    context.last_seen_epoch = epoch;
+    context.observe_epoch(epoch);
+  }
+}
+
+// A promotion could otherwise lose `epoch` and keep the commit.
+void TransactionCall::handle_discarded_results(Epoch epoch) {
+  if (!client_.views.get_view().value().site.has_standby()) {
+    return complete_without_results(epoch);
+  }
+  has_open_send = true;
+  client_.epochs.watch_epoch(epoch, EpochWatcher::Wait::kUntilProtected, target.deadline,
+                             [this, epoch](const Result<EpochWatcher::Answer>& answer) {
+                               if (!answer.is_ok()) {
+                                 handle_failure(answer.get_status());
+                               } else if (answer->status == EpochStatus::kLost) {
+                                 abandon_cause_.reset();
+                                 abandon({ErrorCode::kAborted, "a promotion has lost its epoch"});
+                               } else {
+                                 complete_without_results(epoch);
+                               }
+                             });
 }
 
 void TransactionCall::handle_refusal(const Refusal& refusal) {
@@ -147,7 +169,7 @@ void TransactionCall::abandon(Status cause) {
 void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
   if (reply.outcome == ErrorCode::kOk) {
     std::optional<ExecuteReply> retained = decode<ExecuteReply>(reply.execute_reply.bytes);
-    retained ? handle_execute_reply(*retained) : complete_without_results(reply.epoch);
+    retained ? handle_execute_reply(*retained) : handle_discarded_results(reply.epoch);
   } else if (reply.outcome == ErrorCode::kAborted && session_ && !is_id_adopted_ &&
              was_interrupted_by_switchover() && abandon_cause_->get_code() == ErrorCode::kAborted) {
     abandon_cause_.reset();
@@ -180,6 +202,7 @@ void TransactionCall::handle_failure(Status status) {
 void TransactionCall::complete_without_results(Epoch epoch) {
   TransactionResult result;
   result.summary_.epoch = epoch;
+  result.summary_.schema_version = schema_version_;
   result.summary_.are_results_discarded = true;
   complete(result);
 }

@@ -50,6 +50,9 @@ class TransactionCall : public Request {
   [[nodiscard]] bool was_interrupted_by_switchover() const;
   void handle_outcome_reply(const OutcomeReply& reply);
   void release_id();
+  // For a commit whose own epoch was freed with its results. `epoch` is a later, durable one.
+  void handle_discarded_results(Epoch epoch);
+  void observe_result_epoch(Epoch epoch);
   void complete_without_results(Epoch epoch);
   void complete(Status status);
   // `result` holds everything but the ID.

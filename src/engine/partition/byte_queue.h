@@ -32,6 +32,13 @@ class ByteQueue {
     }
   }
 
+  // Precondition: `offset` + `count` <= size().
+  void erase_bytes(std::size_t offset, std::size_t count) {
+    char* first = buffer_.data() + head_ + offset;
+    std::memmove(first, first + count, size() - offset - count);
+    buffer_.truncate(buffer_.size() - count);
+  }
+
   void clear() {
     head_ = 0;
     buffer_.clear();

@@ -101,10 +101,10 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
 void OutcomeTable::remove_outcome(const SessionId& id, std::uint32_t sequence) {
   ActiveSession& session = activate_session(id);
   session.outcomes.remove_outcome(sequence);
-  // It would hide the reply of a later execution.
-  if (session.kept_replies.find_reply(sequence)) {
-    reply_bytes_ -= std::exchange(session.kept_replies, {}).get_byte_count();
-  }
+  reply_bytes_ -= session.get_reply_bytes();
+  session.replies.erase_reply(sequence);
+  session.kept_replies.erase_reply(sequence);
+  reply_bytes_ += session.get_reply_bytes();
 }
 
 void OutcomeTable::free_acknowledged_replies(const SessionId& id,
@@ -182,19 +182,28 @@ Status OutcomeTable::install_sessions(ByteView encoded) {
     erase_active_session(stored.id);
     archive_.put_value(stored.id, stored.outcomes);
     if (!stored.replies.empty()) {
-      ActiveSession& session = activate_session(stored.id);
-      RetainedReplies* replies = &session.replies;
-      visit_encoded<RetainedReply>(stored.replies, [&](const RetainedReply& reply) {
-        if (reply.sequence == kKeepResultMarker) {
-          replies = &session.kept_replies;
-        } else {
-          replies->add_reply(reply);
-        }
-      });
-      reply_bytes_ += session.get_reply_bytes();
+      install_replies(activate_session(stored.id), stored.replies);
     }
   });
   return {};
+}
+
+// Releases up to 0.5.0 also stored the replies of undone outcomes. The sequence of such a reply has
+// no outcome, or a later reply.
+void OutcomeTable::install_replies(ActiveSession& session, ByteView encoded) {
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> remaining_counts;
+  visit_encoded<RetainedReply>(
+      encoded, [&](const RetainedReply& reply) { ++remaining_counts[reply.sequence]; });
+  RetainedReplies* replies = &session.replies;
+  visit_encoded<RetainedReply>(encoded, [&](const RetainedReply& reply) {
+    if (reply.sequence == kKeepResultMarker) {
+      replies = &session.kept_replies;
+    } else if (--remaining_counts[reply.sequence] == 0 &&
+               session.outcomes.find_outcome(reply.sequence).has_value()) {
+      replies->add_reply(reply);
+    }
+  });
+  reply_bytes_ += session.get_reply_bytes();
 }
 
 void OutcomeTable::write_summary(Buffer& output) const {

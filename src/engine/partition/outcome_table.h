@@ -19,7 +19,7 @@ struct StoredSession {
 };
 
 // The outcomes of the transactions whose home is one partition. Outcomes are a function of the
-// log. Retained replies are a cache: replicas may free them at different times.
+// log. A retained reply exists only with its outcome, but replicas may free it at different times.
 //
 // A session is active while it has retained replies. Any other one is archived in its encoded form,
 // which is about 30 bytes for a client that wrote a few times, until its next write.
@@ -53,7 +53,7 @@ class OutcomeTable {
 
   // Returns false, without a change, if the ID has expired or already has an outcome.
   bool add_outcome(const OutcomeRecord& record, Epoch epoch);
-  // Undoes an add_outcome that returned true.
+  // Undoes an add_outcome that returned true, and removes its reply.
   void remove_outcome(const SessionId& id, std::uint32_t sequence);
 
   // Sets by how much the retained replies may grow from now on, through a small reply and through a
@@ -102,6 +102,7 @@ class OutcomeTable {
   [[nodiscard]] const ActiveSession* find_active_session(const SessionId& id) const;
   [[nodiscard]] const SequenceOutcomes& decode_archived_outcomes(ByteView encoded) const;
   ActiveSession& activate_session(const SessionId& id);
+  void install_replies(ActiveSession& session, ByteView encoded);
   void erase_active_session(const SessionId& id);
   // Returns true if no reply is left. The outcomes are then archived, and the caller erases
   // `session`.

@@ -188,5 +188,38 @@ TEST(OutcomeTableTest, CopyKeepsAMarkedReplyAfterAnAcknowledgement) {
   EXPECT_FALSE(copy.find_reply(kSession, 1));
 }
 
+TEST(OutcomeTableTest, RevocationRemovesItsOwnReplyAndNoOther) {
+  for (const std::uint32_t marker : {0U, kKeepResultMarker}) {
+    OutcomeTable table(kMiB);
+    table.add_outcome({{kSession, 0, marker}, true, {}, {"confirmed"}}, {1, 1});
+    const std::size_t confirmed_bytes = table.get_reply_bytes();
+    table.add_outcome({{kSession, 1, marker}, true, {}, {"revoked"}}, {1, 1});
+    table.remove_outcome(kSession, 1);
+    EXPECT_EQ(table.get_reply_bytes(), confirmed_bytes);
+    table.add_outcome({{kSession, 1}, true}, {1, 2});  // A record on disk may have no reply.
+    EXPECT_FALSE(table.find_reply(kSession, 1));
+    EXPECT_EQ(table.find_reply(kSession, 0).value().reply, "confirmed");
+  }
+}
+
+TEST(OutcomeTableTest, DropsTheUndoneRepliesOfAnEarlierRelease) {
+  const std::string replies =
+      encode_to_string(RetainedReply{0, {1, 1}, "confirmed"}, RetainedReply{1, {1, 1}, "revoked"},
+                       RetainedReply{2, {1, 1}, "revoked"}, RetainedReply{kKeepResultMarker},
+                       RetainedReply{1, {1, 2}, "final"});
+  OutcomeTable table(kMiB);
+  ASSERT_TRUE(table
+                  .install_sessions(encode_to_string(
+                      StoredSession{kSession, encode_to_string(SequenceOutcomes(2)), replies}))
+                  .is_ok());
+  EXPECT_EQ(table.find_reply(kSession, 0).value().reply, "confirmed");
+  EXPECT_EQ(table.find_reply(kSession, 1).value().reply, "final");
+  table.add_outcome({{kSession, 2}, true}, {1, 2});
+  EXPECT_FALSE(table.find_reply(kSession, 2));
+  Buffer piece;
+  table.write_sessions({}, kMiB, piece);
+  EXPECT_EQ(piece.get_view().find("revoked"), ByteView::npos);
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -3,16 +3,39 @@
 namespace tessdb {
 
 std::optional<RetainedReply> RetainedReplies::find_reply(std::uint32_t sequence) const {
+  const std::optional<std::size_t> offset = find_offset(sequence);
+  if (!offset) {
+    return std::nullopt;
+  }
+  return Decoder(replies_.get_view().substr(*offset)).read<RetainedReply>();
+}
+
+void RetainedReplies::erase_reply(std::uint32_t sequence) {
+  const std::optional<std::size_t> offset = find_offset(sequence);
+  if (!offset) {
+    return;
+  }
+  Decoder decoder(replies_.get_view().substr(*offset));
+  decoder.read<RetainedReply>();
+  const std::size_t size = replies_.size() - *offset - decoder.get_remainder().size();
+  if (decoder.get_remainder().empty()) {
+    index_->offsets_by_sequence.erase(sequence);
+    index_->indexed_bytes -= size;
+  } else {
+    index_.reset();
+  }
+  replies_.erase_bytes(*offset, size);
+}
+
+std::optional<std::size_t> RetainedReplies::find_offset(std::uint32_t sequence) const {
   if (!index_) {
     index_ = std::make_unique<ReplyIndex>();
     index_->initial_bytes = replies_.size();
   }
   ReplyIndex& index = *index_;
-  const auto open_replies = [&](std::size_t offset) {
-    return Decoder(replies_.get_view().substr(offset - index.freed_bytes));
-  };
-  for (Decoder decoder = open_replies(index.indexed_bytes); !decoder.get_remainder().empty();) {
-    // An earlier reply with the same sequence belongs to a removed outcome.
+  index.indexed_bytes = std::max(index.indexed_bytes, index.freed_bytes);
+  for (Decoder decoder(replies_.get_view().substr(index.indexed_bytes - index.freed_bytes));
+       !decoder.get_remainder().empty();) {
     index.offsets_by_sequence[decoder.read<RetainedReply>().sequence] = index.indexed_bytes;
     index.indexed_bytes = index.freed_bytes + replies_.size() - decoder.get_remainder().size();
   }
@@ -20,7 +43,7 @@ std::optional<RetainedReply> RetainedReplies::find_reply(std::uint32_t sequence)
   if (entry == index.offsets_by_sequence.end() || entry->second < index.freed_bytes) {
     return std::nullopt;
   }
-  return open_replies(entry->second).read<RetainedReply>();
+  return entry->second - index.freed_bytes;
 }
 
 }  // namespace tessdb

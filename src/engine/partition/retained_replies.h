@@ -16,7 +16,8 @@ struct RetainedReply {
   ByteView reply;
 };
 
-// The replies that one home keeps for the resent writes of one session, in log order.
+// The replies that one home keeps for the resent writes of one session, in log order. A sequence
+// has at most one.
 class RetainedReplies {
  public:
   RetainedReplies() = default;
@@ -27,9 +28,10 @@ class RetainedReplies {
     encode(replies_.get_tail(), reply);
     replies_.prefetch_tail(kPrefetchedSize);
   }
-  // Returns the latest reply of `sequence`, in amortized constant time. The result is valid until
-  // this object changes.
+  // Takes amortized constant time. The result is valid until this object changes.
   [[nodiscard]] std::optional<RetainedReply> find_reply(std::uint32_t sequence) const;
+  // Takes amortized constant time if `sequence` has the newest reply, or none.
+  void erase_reply(std::uint32_t sequence);
   [[nodiscard]] ByteView get_encoding() const { return replies_.get_view(); }
   [[nodiscard]] std::size_t get_byte_count() const { return replies_.size(); }
 
@@ -48,13 +50,16 @@ class RetainedReplies {
  private:
   static constexpr std::size_t kPrefetchedSize = 128;
 
-  // Exists only after a resend. Offsets count from the oldest reply when the index was created.
+  // Exists only after a search. Offsets count from the oldest reply when the index was created.
   struct ReplyIndex {
     std::size_t initial_bytes = 0;  // The index is dropped once these are freed.
     std::size_t freed_bytes = 0;
     std::size_t indexed_bytes = 0;
     boost::unordered_flat_map<std::uint32_t, std::size_t> offsets_by_sequence;
   };
+
+  // Returns the offset of the reply of `sequence` in `replies_`.
+  [[nodiscard]] std::optional<std::size_t> find_offset(std::uint32_t sequence) const;
 
   void free_bytes(std::size_t count) {
     replies_.pop_front(count);

@@ -31,5 +31,23 @@ TEST(RetainedRepliesTest, FindsTheLatestReplyOfASequence) {
   }
 }
 
+TEST(RetainedRepliesTest, ErasesOnlyTheReplyOfItsSequence) {
+  RetainedReplies replies;
+  for (std::uint32_t sequence = 0; sequence < 5; ++sequence) {
+    replies.add_reply({sequence, {}, std::to_string(sequence)});
+  }
+  for (const std::uint32_t sequence : {1, 9, 4, 3}) {
+    replies.erase_reply(sequence);
+    EXPECT_FALSE(replies.find_reply(sequence));
+  }
+  replies.add_reply({4, {}, "a longer one"});
+  EXPECT_EQ(replies.find_reply(2).value().reply, "2");
+  replies.add_reply({5, {}, "5"});
+  replies.add_reply({6, {}, "6"});
+  replies.free_replies_while([](const RetainedReply& reply) { return reply.sequence < 6; });
+  EXPECT_FALSE(replies.find_reply(5));
+  EXPECT_EQ(replies.find_reply(6).value().reply, "6");
+}
+
 }  // namespace
 }  // namespace tessdb

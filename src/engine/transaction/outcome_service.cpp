@@ -242,8 +242,9 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
     }
   }
   const std::optional<RetainedReply> retained =
-      outcome == ErrorCode::kExpired ? std::nullopt
-                                     : outcomes.find_reply(request.session, request.sequence);
+      outcome == ErrorCode::kExpired
+          ? std::nullopt
+          : find_reply({request.session, request.sequence}, outcome == ErrorCode::kOk);
   const std::string execute_reply =
       retained ? encode_to_string(
                      EncodedExecuteReply{requester.request_id, retained->epoch, {retained->reply}})
@@ -325,19 +326,30 @@ Status OutcomeService::check_session_capacity() const {
   return {};
 }
 
+// A snapshot of release 0.5.0 can pair an outcome with the reply of an execution that was undone.
+std::optional<RetainedReply> OutcomeService::find_reply(const WriteIdentity& identity,
+                                                        bool is_committed) const {
+  const std::optional<RetainedReply> retained =
+      primary_.state.get_outcomes().find_reply(identity.session, identity.sequence);
+  return retained && Decoder(retained->reply).read<Status>().is_ok() == is_committed ? retained
+                                                                                     : std::nullopt;
+}
+
 void OutcomeService::repeat_reply(Requesters requesters, const WriteIdentity& identity,
                                   bool is_committed) {
   primary_.environment.metrics.resent_writes.add();
+  const std::optional<RetainedReply> retained = find_reply(identity, is_committed);
   const auto queue_replies = [&](Epoch epoch, ByteView body) {
     for (Requester requester : requesters) {
-      // A recovery may discard the commit, so its resend is held like a new write.
+      // A recovery may discard the commit, so its resend is held like a new write. The commit's
+      // epoch was freed with its reply, and a later one has the same status only once it is
+      // durable.
       requester.waits_for_durability |=
-          is_committed && primary_.environment.epochs.may_need_recovery;
+          is_committed && (!retained || primary_.environment.epochs.may_need_recovery);
       queue_write_replies({&requester, 1}, epoch, body);
     }
   };
-  if (const std::optional<RetainedReply> retained =
-          primary_.state.get_outcomes().find_reply(identity.session, identity.sequence)) {
+  if (retained) {
     return queue_replies(retained->epoch, retained->reply);
   }
   const Failure discarded{

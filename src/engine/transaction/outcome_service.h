@@ -75,6 +75,9 @@ class OutcomeService {
   // Returns true if the table may grow by one session. Otherwise refuses `requesters`.
   bool admit_session(Requesters requesters, const SessionId& session);
   Status check_session_capacity() const;
+  // Precondition: the ID's outcome is `is_committed`.
+  [[nodiscard]] std::optional<RetainedReply> find_reply(const WriteIdentity& identity,
+                                                        bool is_committed) const;
   void repeat_reply(Requesters requesters, const WriteIdentity& identity, bool is_committed);
   // Returns the encoding of the fields of an ExecuteReply from `status` on.
   ByteView encode_reply_body(const ReplyContent& result);

@@ -50,6 +50,7 @@ TEST_F(SinglePartitionTest, AcknowledgedResultsAreFreedButTheOutcomeStays) {
   TestRequest second = build_request(make_debit(ids[0], 10));
   second.fields.identity->acknowledged_below = second.fields.identity->sequence;
   send_request(second);
+  announce_epoch(1, 1);
   EXPECT_EQ(find_code(send_request(first)), ErrorCode::kResultsDiscarded);
   EXPECT_EQ(read_balances()[0], 80);
 }
@@ -67,6 +68,7 @@ TEST(SessionLimitTest, ClosedSessionsDoNotCountAndStillExecuteAnIdOnlyOnce) {
          encode_to_string(AcknowledgeResults{{0}, cluster.session, kMaxSequence})},
         Role::kWrite);
   }
+  cluster.announce_epoch(1, 1);
   for (const TestRequest& debit : debits) {
     EXPECT_EQ(cluster.find_code(cluster.send_request(debit)), ErrorCode::kResultsDiscarded);
   }

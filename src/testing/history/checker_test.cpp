@@ -223,6 +223,30 @@ TEST_F(CheckerTest, FindsMissingAndChangingOutcome) {
   EXPECT_THAT(get_verdict(), StartsWith("P6: an outcome disagrees"));
 }
 
+TEST_F(CheckerTest, FindsAnOutcomeWithTheResultOfAnotherExecution) {
+  const OperationId id = add_commit({1, 2}, {{0, kStamp, 7}}).id;
+  Operation& query = add_query(OperationKind::kOutcomeQuery, Answer::kCommitted);
+  query.target = id;
+  query.result_epoch = kFirstEpoch;
+  query.result_reads = {make_read(0, kSequence, 0)};
+  EXPECT_EQ(get_verdict(), "valid");
+  query.result_reads = {make_read(0, kSequence, 1)};
+  EXPECT_THAT(get_verdict(), StartsWith("P3: an outcome has the result of another execution"));
+  query.result_epoch = kSecondEpoch;
+  query.result_reads = {make_read(0, kSequence, 0)};
+  EXPECT_THAT(get_verdict(), StartsWith("P3: an outcome has the result of another execution"));
+}
+
+TEST_F(CheckerTest, FindsACommitWithoutResultsInALostEpoch) {
+  add_lost_write();
+  Operation& write = add_commit({1, 2}, {{1, kStamp, 7}});
+  write.epoch = {};
+  write.result_epoch = kSecondEpoch;
+  EXPECT_EQ(get_verdict(), "valid");
+  write.result_epoch = kLostEpoch;
+  EXPECT_THAT(get_verdict(), StartsWith("P2: a surviving commit was reported in a lost epoch"));
+}
+
 TEST_F(CheckerTest, OutcomeMayExpireOnlyAfterItsRetention) {
   resolve_unknown(add_commit({1, 2}, {{0, kStamp, 7}}), Answer::kExpired);
   add_read({2000, 2001}, {make_read(0, kStamp, 7)}, kSecondEpoch);

@@ -69,8 +69,10 @@ Status resolve_epochs(RecordingClient& client, const WaitFunction& wait_until,
                       const History& history) {
   std::set<Epoch> epochs;
   for (const Operation& operation : history.operations) {
-    if (operation.epoch.generation != 0) {
-      epochs.insert(operation.epoch);
+    for (const Epoch epoch : {operation.epoch, operation.result_epoch}) {
+      if (epoch.generation != 0) {
+        epochs.insert(epoch);
+      }
     }
   }
   std::set<Epoch> unknown_epochs;

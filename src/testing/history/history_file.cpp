@@ -109,6 +109,8 @@ void visit_members(Visitor visit) {
   visit("is_durable", &Operation::is_durable);
   visit("target", &Operation::target);
   visit("answer", &Operation::answer);
+  visit("result_epoch", &Operation::result_epoch);
+  visit("result_reads", &Operation::result_reads);
 }
 
 // The parser reads an oversized integer as a double, whose conversion to an integer is undefined.

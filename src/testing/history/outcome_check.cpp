@@ -114,7 +114,26 @@ bool may_have_expired(const Analysis& analysis, const AnalyzedOperation& write,
   });
 }
 
-void check_outcome_queries(Analysis& analysis) {
+// `reporter` is `write` itself, or a query of its outcome. Precondition: `write` is in the ledger.
+void check_reported_result(Analysis& analysis, const EpochAnswers& answers,
+                           const AnalyzedOperation& write, const AnalyzedOperation& reporter) {
+  const Operation& report = *reporter.operation;
+  if (const auto answer = answers.find(report.result_epoch);
+      answer != answers.end() && answer->second->operation->answer == Answer::kLost) {
+    analysis.add_violation("P2", "a surviving commit was reported in a lost epoch",
+                           {&write, &reporter});
+  }
+  const bool has_other_epoch = write.has_epoch() && write.operation->epoch != report.result_epoch;
+  for (const Read& read : report.result_reads) {
+    const LedgerEntry expected{read.key, read.minimum + 1, write.operation->id};
+    if (has_other_epoch || !std::ranges::binary_search(analysis.ledger, expected)) {
+      analysis.add_violation("P3", "an outcome has the result of another execution",
+                             {&write, &reporter});
+    }
+  }
+}
+
+void check_outcome_queries(Analysis& analysis, const EpochAnswers& answers) {
   for (const AnalyzedOperation& query : analysis.operations) {
     const Answer answer = query.operation->answer;
     AnalyzedOperation* write = analysis.find_operation(query.operation->target);
@@ -125,6 +144,8 @@ void check_outcome_queries(Analysis& analysis) {
     if (answer == Answer::kExpired ? !may_have_expired(analysis, *write, query)
                                    : write->is_in_ledger != (answer == Answer::kCommitted)) {
       analysis.add_violation("P6", "an outcome disagrees with the final data", {write, &query});
+    } else if (answer == Answer::kCommitted) {
+      check_reported_result(analysis, answers, *write, query);
     }
   }
   for (const AnalyzedOperation& write : analysis.operations) {
@@ -147,8 +168,11 @@ void check_outcomes(Analysis& analysis) {
     if (!analyzed.operation->writes.empty()) {
       check_write_reply(analysis, analyzed);
     }
+    if (analyzed.is_in_ledger) {
+      check_reported_result(analysis, answers, analyzed, analyzed);
+    }
   }
-  check_outcome_queries(analysis);
+  check_outcome_queries(analysis, answers);
 }
 
 }  // namespace tessdb::history

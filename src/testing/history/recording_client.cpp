@@ -32,6 +32,23 @@ void set_status(Operation& operation, const Status& status) {
   }
 }
 
+void describe_outcome(const OutcomeResult& outcome, const std::vector<Write>& writes,
+                      Operation& query) {
+  query.answer = *outcome == Outcome::kCommitted ? Answer::kCommitted
+                 : *outcome == Outcome::kAborted ? Answer::kAborted
+                                                 : Answer::kExpired;
+  const TransactionResult& result = outcome.get_transaction_result();
+  if (result.is_ok() != (query.answer == Answer::kCommitted)) {
+    query.completion = Completion::kInvalid;
+    query.error = fmt::format("the outcome has the result {}", result.get_status());
+  } else if (result.is_ok()) {
+    query.result_epoch = result.get_epoch();
+    if (result.has_results()) {
+      query.result_reads = list_sequence_reads(writes, result);
+    }
+  }
+}
+
 }  // namespace
 
 struct RecordingClient::Call {
@@ -108,11 +125,9 @@ void RecordingClient::query_outcome(const Operation& write, const OperationCallb
   Operation query = begin_operation(OperationKind::kOutcomeQuery, "get_outcome");
   query.target = write.id;
   client_.get_outcome_async(write.transaction_id,
-                            [=, this](const Result<Outcome>& outcome) mutable {
+                            [=, this, writes = write.writes](const OutcomeResult& outcome) mutable {
                               if (outcome.is_ok()) {
-                                query.answer = *outcome == Outcome::kCommitted ? Answer::kCommitted
-                                               : *outcome == Outcome::kAborted ? Answer::kAborted
-                                                                               : Answer::kExpired;
+                                describe_outcome(outcome, writes, query);
                               }
                               finish_operation(query, outcome.get_status(), callback);
                             });
@@ -251,6 +266,7 @@ TransactionCallback RecordingClient::make_result_handler(const std::shared_ptr<C
       call->statement.describe_success(result, operation);
     } else if (result.is_ok()) {
       operation.error = "the results were discarded";
+      operation.result_epoch = result.get_epoch();
     } else if (call->statement.describe_rejection(result, operation)) {
       operation.completion = Completion::kRejected;
     } else if (call->is_optimistic && result.get_code() == ErrorCode::kConflict) {

@@ -136,10 +136,18 @@ void Statement::describe_success(const TransactionResult& result, Operation& ope
     }
     add_step_reads(step, result[index++], operation);
   }
-  for (const Key key : list_keys(writes_)) {
+  std::ranges::copy(list_sequence_reads(writes_, result), std::back_inserter(operation.reads));
+}
+
+std::vector<Read> list_sequence_reads(const std::vector<Write>& writes,
+                                      const TransactionResult& result) {
+  const std::vector<Key> keys = list_keys(writes);
+  Operation operation;
+  for (std::size_t index = result.size() - 2 * keys.size(); const Key key : keys) {
     add_read(operation, key, kSequence, result[index].get_value(0));
     index += 2;
   }
+  return operation.reads;
 }
 
 bool Statement::describe_rejection(const TransactionResult& result, Operation& operation) const {

@@ -75,4 +75,8 @@ std::vector<ScanQuery> make_snapshot_queries();
 // Adds the reads that a page of those queries shows, and after the last page the absent items.
 void describe_snapshot_page(const ScanPage& page, Key key_count, Operation& operation);
 
+// Returns the sequences that a Statement with `writes` has incremented. `result` has its results.
+std::vector<Read> list_sequence_reads(const std::vector<Write>& writes,
+                                      const TransactionResult& result);
+
 }  // namespace tessdb::history

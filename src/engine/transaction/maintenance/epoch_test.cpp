@@ -77,7 +77,7 @@ TEST_F(EpochTest, OutcomeQueryFencesARunningTransaction) {
 TEST_F(EpochTest, ResultsExpireBeforeOutcomes) {
   const TestRequest debit = build_request(make_debit(ids[0], 1));
   send_request(debit);
-  announce_epoch(200);
+  announce_epoch(200, 200);
   EXPECT_EQ(find_code(send_request(debit)), ErrorCode::kResultsDiscarded);
   announce_epoch(2000, 2000);
   EXPECT_EQ(find_refusal(send_request(debit)), RefusalReason::kSessionClosed);
