@@ -19,6 +19,15 @@ class OptimisticRunnerTest : public ClientCoreFixture {
         },
         options, [this](const TransactionResult& result) { results_.push_back(result); });
   }
+  void start_durable_read() {
+    client->run_optimistic_async(
+        [this](AsyncOptimisticTransaction& transaction, const StatusCallback& done) {
+          transaction.execute_async(
+              read_, {7}, [done](const TransactionResult& result) { done(result.get_status()); });
+        },
+        {.waits_for_durability = true},
+        [this](const TransactionResult& result) { results_.push_back(result); });
+  }
   void report_conflict(const Send& send) {
     deliver(send.receiver, ExecuteReply{.request_id = send->header.request_id,
                                         .epoch = epochs.announced,
@@ -66,6 +75,25 @@ TEST_F(OptimisticRunnerTest, TimeoutCoversTheCatalogFetch) {
   start_optimistic({.timeout = 100ms});
   run_for(110ms);
   EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kDeadlineExceeded));
+}
+
+TEST_F(OptimisticRunnerTest, TransactionWithoutAWriteWaitsUntilItsReadsAreDurable) {
+  start_durable_read();
+  commit(take_send(1ms));
+  run_for(10ms);
+  EXPECT_TRUE(results_.empty());
+  epochs.durable = epochs.announced;
+  notify_subscribers();
+  EXPECT_THAT(get_codes(), ElementsAre(ErrorCode::kOk));
+}
+
+TEST_F(OptimisticRunnerTest, TransactionWithoutAWriteRunsAgainIfItsReadsAreLost) {
+  start_durable_read();
+  commit(take_send(1ms));
+  run_for(10ms);
+  recover_cluster(epochs.durable);
+  EXPECT_EQ(take_send(10ms)->mode, ExecuteMode::kDryRun);
+  EXPECT_TRUE(results_.empty());
 }
 
 }  // namespace

@@ -34,9 +34,9 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   void commit(const Status& status) {
     if (!status.is_ok() || (statements.empty() && !options_.id)) {
       // The last read validated all reads, so a read-only transaction is serialized there.
-      TransactionResult result(status);
-      result.summary_.epoch = read_epoch_;
-      return callback_(result);
+      return status.is_ok() && options_.waits_for_durability && read_epoch_ != Epoch()
+                 ? wait_for_durable_reads()
+                 : finish_without_commit(status);
     }
     OptimisticStatement combined;
     for (const OptimisticStatement& statement : statements) {
@@ -72,6 +72,29 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     // A timeout of zero would select the default.
     options_.timeout = *deadline_ > context_->now ? *deadline_ - context_->now : -1ns;
     return options_;
+  }
+
+  void finish_without_commit(const Status& status) {
+    TransactionResult result(status);
+    result.summary_.epoch = read_epoch_;
+    callback_(result);
+  }
+
+  // The caller may have omitted its write because it read an earlier one.
+  void wait_for_durable_reads() {
+    client_->post([self = shared_from_this()](ClientComponents& components) {
+      components.epochs.watch_epoch(
+          self->read_epoch_, EpochWatcher::Wait::kUntilDurable,
+          components.context.compute_deadline(self->update_timeout().timeout),
+          [self](const Result<EpochWatcher::Answer>& answer) {
+            self->finish_without_commit(
+                answer.is_ok() && answer->status != EpochStatus::kDurable
+                    ? make_error(ErrorCode::kConflict,
+                                 "a cluster recovery may have undone the reads of epoch {}",
+                                 self->read_epoch_)
+                    : answer.get_status());
+          });
+    });
   }
 
   void post_first_step() {
