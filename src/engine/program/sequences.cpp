@@ -35,7 +35,7 @@ Program build_sequence_read(const std::string& table, const std::string& column)
 }
 
 std::int64_t get_sequence_margin(const ColumnSchema& column) {
-  return column.modifier.variant == TypeVariant::kInt16 ? 128 : 65'536;
+  return kSequenceMargins[column.modifier.variant == TypeVariant::kInt16 ? 0 : 1];
 }
 
 std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,

@@ -6,6 +6,7 @@
 // it is at most a margin above a value whose reservation is durable, and the first reservation of a
 // generation skips that margin.
 
+#include <array>
 #include <string>
 
 #include "engine/program/catalog.h"
@@ -20,6 +21,9 @@ Result<TableId> find_sequence(const Catalog& catalog, std::string_view table,
 // Returns the last reserved value and its generation, or no row if there is none.
 Program build_sequence_read(const std::string& table, const std::string& column);
 
+// Of a 16-bit column and of any other one.
+inline constexpr std::array<std::int64_t, 2> kSequenceMargins = {128, 65'536};
+
 std::int64_t get_sequence_margin(const ColumnSchema& column);
 // Precondition: find_sequence succeeds.
 std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
@@ -27,7 +31,8 @@ std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
 
 // The parameters are the number of values, the generation, and null or a value whose reservation is
 // durable. It returns the last reserved value, and the highest durable one that any client has
-// passed. Do not use the values if it has committed in another generation.
+// passed. Do not use the values if it has committed in another generation. Nodes recognize its
+// encoding, also from earlier libraries, as the only write of a sequence that INSERT permits.
 Program build_sequence_reservation(const std::string& table, const std::string& column,
                                    std::int64_t margin);
 

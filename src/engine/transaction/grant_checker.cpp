@@ -1,49 +1,9 @@
 #include "engine/transaction/grant_checker.h"
 
 #include "common/errors.h"
+#include "tessdb/limits.h"
 
 namespace tessdb {
-namespace {
-
-// An update or a deletion reveals the row through its conditions and results, so it needs kSelect.
-void add_required_grants(const Operation& operation, Grants& grants) {
-  using enum Privilege;
-  const std::string& table = operation.table;
-  if (table.ends_with(kSequencesSuffix)) {
-    grants.insert({kInsert, table.substr(0, table.size() - kSequencesSuffix.size())});
-    return;
-  }
-  const OperationKind kind = operation.kind;
-  if (kind == OperationKind::kInsert || kind == OperationKind::kUpsert) {
-    grants.insert({kInsert, table});
-  }
-  if (kind == OperationKind::kUpdate || kind == OperationKind::kUpsert ||
-      !operation.conflict_assignments.empty()) {
-    grants.insert({kUpdate, table});
-  }
-  if (kind == OperationKind::kErase) {
-    grants.insert({kDelete, table});
-  }
-  if (kind != OperationKind::kInsert || !operation.conditions.empty()) {
-    grants.insert({kSelect, table});
-  }
-}
-
-// A malformed program does not compile, so it needs none.
-std::vector<Grant> list_required_grants(ByteView encoded_program) {
-  Decoder decoder(encoded_program);
-  decoder.set_memory_limit(kMaxProgramMemory);
-  Grants grants;
-  for (const auto program = decoder.read<Program>();
-       const Operation& operation : program.operations) {
-    if (!operation.table.empty()) {
-      add_required_grants(operation, grants);
-    }
-  }
-  return {grants.begin(), grants.end()};
-}
-
-}  // namespace
 
 const Grants& GrantChecker::get_grants(std::string_view user) {
   if (const std::uint64_t revision = process_.get_users_revision(); revision != revision_) {
@@ -76,17 +36,26 @@ Status GrantChecker::check_grants(const Message& message,
   return {};
 }
 
-Status GrantChecker::check_program(const Message& message, InternedProgram& program) {
-  if (program.required_grants.empty()) {
-    program.required_grants = list_required_grants(program.encoded);
+Status GrantChecker::check_program(const Message& message, InternedProgram& program,
+                                   ByteView parameters, std::uint32_t generation) {
+  RequiredGrants& required = program.required_grants;
+  if (required.grants.empty()) {
+    required = derive_required_grants(program.encoded);
   }
-  return check_grants(message, program.required_grants);
+  TESSDB_RETURN_IF_ERROR(check_grants(message, required.grants));
+  if (required.is_sequence_reservation && !is_ordinary_reservation(parameters, generation)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "user {} needs the role write for anything but a reservation of up to {} "
+                      "sequence values",
+                      message.user, kMaxParameterCount);
+  }
+  return {};
 }
 
 Status GrantChecker::check_scan(const Message& message) {
   for (const auto request = Decoder(message.payload).read<OpenScanRequest>();
        const ScanTarget& target : request.targets) {
-    TESSDB_RETURN_IF_ERROR(check_grants(message, list_required_grants(target.program)));
+    TESSDB_RETURN_IF_ERROR(check_grants(message, derive_required_grants(target.program).grants));
   }
   return {};
 }

@@ -14,7 +14,8 @@ class GrantChecker {
 
   // These fail with kPermissionDenied.
   Status check_writer(const Message& message);
-  Status check_program(const Message& message, InternedProgram& program);
+  Status check_program(const Message& message, InternedProgram& program, ByteView parameters,
+                       std::uint32_t generation);
   // `message` is an OpenScanRequest.
   Status check_scan(const Message& message);
   // Returns true if the sender may read the table that has the unique key `index_table`.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/program/compiled_program.h"
+#include "engine/transaction/required_grants.h"
 #include "protocol/actor.h"
 #include "protocol/client_messages.h"
 
@@ -22,7 +23,7 @@ struct InternedProgram
   std::uint64_t invalidation_count = 0;             // The cache's, when `compiled` was set.
   std::uint32_t registration_count = 0;
   HiddenWrites hidden_writes = HiddenWrites::kNone;
-  std::vector<Grant> required_grants;  // GrantChecker computes them at their first use.
+  RequiredGrants required_grants;  // GrantChecker computes them at their first use.
 };
 
 using ProgramPointer = boost::intrusive_ptr<InternedProgram>;

@@ -126,8 +126,10 @@ void RequestRouter::handle_execute_request(const Message& message) {
         queued.requester, RefusalReason::kUnknownProgram,
         make_error(ErrorCode::kNotFound, "program_id {} is not registered", request.program_id));
   } else if ((needs_grants &&
-              !admit_if_permitted(queued.requester,
-                                  grants_.check_program(message, *queued.program))) ||
+              !admit_if_permitted(
+                  queued.requester,
+                  grants_.check_program(message, *queued.program, request.parameters.bytes,
+                                        environment_.view.get_generation()))) ||
              ((queued.program->hidden_writes != HiddenWrites::kNone ||
                request.flags.slice_owner != 0) &&
               !admit_request(message, queued.requester, request.header,

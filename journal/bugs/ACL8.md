@@ -1,0 +1,3 @@
+# ACL8
+
+See [ACL2](ACL2.md), which has the same cause.
