@@ -77,8 +77,11 @@ class AsyncClient {
   // It works for any write, and is fastest for `transaction` with these `parameters`.
   void create_transaction_id_async(const PreparedTransaction& transaction, Parameters parameters,
                                    ResultCallback<TransactionId> callback);
-  // Returns the final, durable outcome of any client's transaction. One that has not executed yet
-  // is aborted.
+  // Likewise, with TransactionOptions::id_owner.
+  void create_owned_transaction_id_async(std::uint64_t id_owner,
+                                         ResultCallback<TransactionId> callback);
+  // Returns the final, durable outcome of a transaction of any client of this user; for the roles
+  // gateway and admin, of any user. One that has not executed yet is aborted.
   void get_outcome_async(const TransactionId& id, std::function<void(OutcomeResult)> callback);
 
   void get_durable_epoch_async(ResultCallback<Epoch> callback);
@@ -112,10 +115,10 @@ class AsyncClient {
   void replace_tables_async(std::vector<TableReplacement> replacements,
                             TransactionCallback callback);
   // Also fails with kConflict if a replaced table has got a row, or a new value, under a schema
-  // version after `unchanged_since`.
+  // version after `unchanged_since`. See TransactionOptions for `id_owner`.
   void replace_tables_async(std::vector<TableReplacement> replacements,
                             std::optional<SchemaVersion> unchanged_since,
-                            TransactionCallback callback);
+                            TransactionCallback callback, std::uint64_t id_owner = 0);
   // Makes all changes in one transaction.
   void change_sql_objects_async(std::vector<SqlObjectChange> changes, TransactionCallback callback);
   // Opens every table with this TableSchema::restore_id to programs.

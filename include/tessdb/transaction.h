@@ -72,7 +72,7 @@ struct TransactionOptions {
   // Covers all retries. Zero selects ClientOptions::default_timeout.
   std::chrono::nanoseconds timeout{};
   Priority priority = Priority::kNormal;
-  // Delays the result of a write until its epoch is durable.
+  // Delays the result of a write, or of an optimistic transaction, until its epoch is durable.
   bool waits_for_durability = false;
   // From create_transaction_id. Without it, the client assigns an ID to each write. Executing the
   // same transaction again with the ID of a kOutcomeUnknown result is safe: it commits at most
@@ -87,6 +87,8 @@ struct TransactionOptions {
   std::optional<SchemaVersion> schema_version{};
   // If false, kMaxResultsSize replaces kMaxRemoteResultsSize, so the reply needs less memory.
   bool allows_large_results = true;
+  // For the SQL gateway: identifies the user to whom an assigned ID belongs. 0 is the client's own.
+  std::uint64_t id_owner = 0;
 };
 
 // The result that a callback receives refers to the client's receive buffer. A copy of it, such as
@@ -116,8 +118,9 @@ class [[nodiscard]] TransactionResult {
   }
   // Returns std::nullopt for a read-only transaction, and for a write that failed before routing.
   [[nodiscard]] const std::optional<TransactionId>& get_id() const { return summary_.id; }
-  // Returns the commit epoch, or an upper bound of the epochs of everything that was read. It is
-  // Epoch{} if no server reported one.
+  // Returns the commit epoch, or an upper bound of the epochs of everything that was read. For a
+  // commit without results, it may be a later epoch that can no longer be lost. It is Epoch{} if no
+  // server reported one.
   [[nodiscard]] Epoch get_epoch() const { return summary_.epoch; }
 
   // Returns the number of operation results, which is 0 unless has_results().

@@ -35,9 +35,11 @@ Result<PartitionId> predict_home(ClientComponents& client, const PreparedTransac
              : bound.get_home();
 }
 
-Task make_schema_change_task(CatalogChange change, TransactionCallback callback) {
-  return [change = std::move(change), callback = std::move(callback)](ClientComponents& client) {
-    client.schema_changes.emplace_back(client).start(change, callback);
+Task make_schema_change_task(CatalogChange change, TransactionCallback callback,
+                             SessionOwner id_owner = 0) {
+  return [change = std::move(change), callback = std::move(callback),
+          id_owner](ClientComponents& client) {
+    client.schema_changes.emplace_back(client).start(change, callback, id_owner);
   };
 }
 
@@ -181,6 +183,15 @@ void AsyncClient::create_transaction_id_async(const PreparedTransaction& transac
       }));
 }
 
+void AsyncClient::create_owned_transaction_id_async(std::uint64_t id_owner,
+                                                    ResultCallback<TransactionId> callback) {
+  post(make_connected_task(
+      std::move(callback), [id_owner](ClientComponents& client, const auto& complete) {
+        complete(client.sessions.get_open_session(SessionKind::kApplication, id_owner)
+                     ->create_id(client.router.choose_online_partition()));
+      }));
+}
+
 void AsyncClient::prepare_async(const Program& program,
                                 ResultCallback<PreparedTransaction> callback) {
   post(make_catalog_task(std::move(callback),
@@ -296,9 +307,9 @@ void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacement
 
 void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacements,
                                        std::optional<SchemaVersion> unchanged_since,
-                                       TransactionCallback callback) {
+                                       TransactionCallback callback, std::uint64_t id_owner) {
   post(make_schema_change_task(ReplaceTables{std::move(replacements), unchanged_since},
-                               std::move(callback)));
+                               std::move(callback), id_owner));
 }
 
 void AsyncClient::change_sql_objects_async(std::vector<SqlObjectChange> changes,

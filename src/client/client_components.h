@@ -21,7 +21,7 @@ namespace tessdb {
 struct ClientComponents {
   ClientComponents(const ClientEnvironment& environment, const ClientOptions& options)
       : context{environment.transport, environment.metrics, options,
-                std::mt19937_64(environment.random_seed)},
+                std::mt19937_64(environment.random_seed), get_session_owner(environment.user)},
         views(context, environment.seed_nodes),
         hint_cache(environment.hint_cache ? environment.hint_cache
                                           : std::make_shared<HintCache>(options.hint_cache_bytes)) {
@@ -39,7 +39,7 @@ struct ClientComponents {
   Dispatcher dispatcher{context, views, router};
   ReadConfirmer read_confirmer{context, views, router, dispatcher};
   GroupConfirmer group_confirmer{context, views, router, dispatcher};
-  SessionManager sessions{context, router};
+  SessionManager sessions{context, views, router};
   CatalogCache catalog{context, dispatcher};
   ScanManager scans{context, router, dispatcher, catalog};
   ProgramCache programs;

@@ -8,6 +8,7 @@
 
 #include "common/backoff.h"
 #include "protocol/actor.h"
+#include "protocol/session_owner.h"
 #include "tessdb/client_options.h"
 
 namespace tessdb {
@@ -44,6 +45,7 @@ struct ClientContext {
   MetricRegistry& metrics;
   const ClientOptions options;
   std::mt19937_64 random;
+  SessionOwner user = 0;  // As whom the client logs in.
   TimePoint now{};
   ClusterId cluster_id{};   // Of the view.
   Epoch latest_epoch{};     // The highest that any node has reported.

@@ -24,6 +24,7 @@ struct ClientEnvironment {
   std::shared_ptr<HintCache> hint_cache{};
   // If it is an error, every call fails with it and the client contacts no node.
   Status refusal{};
+  std::string user{};  // As whom `transport` logs in.
 };
 
 // All routing and retry logic of the client library, without I/O. Calls of AsyncClient are only

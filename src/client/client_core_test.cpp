@@ -234,7 +234,7 @@ TEST_F(ClientCoreTest, RotatesSessions) {
   start(debit_);
   const TransactionId id = get_id(take_send());
   EXPECT_NE(id.session.nonce, get_id(first).session.nonce);
-  EXPECT_EQ(id.session.opening_epoch, epochs.announced);
+  EXPECT_EQ(get_opening_epoch(id.session), epochs.announced);
   EXPECT_EQ(id.sequence, 0);
 }
 

@@ -54,7 +54,8 @@ ClientEnvironment make_environment(EventLoop& loop, MetricRegistry& metrics,
                                 std::uint64_t{entropy()} << 32 | entropy(),
                                 seed_nodes,
                                 HintCache::get_shared_instance(options.hint_cache_bytes),
-                                refusal};
+                                refusal,
+                                loop.get_user_name()};
   return environment;
 }
 

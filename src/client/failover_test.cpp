@@ -330,7 +330,7 @@ TEST_F(FailoverTest, ClosedSessionYieldsANewIdOnlyWithoutAnOpenSend) {
   epochs.announced = {1, 500};
   refuse(first, RefusalReason::kSessionClosed, kAborted);
   const Send second = take_send();
-  EXPECT_EQ(get_id(second).session.opening_epoch, epochs.announced);
+  EXPECT_EQ(get_opening_epoch(get_id(second).session), epochs.announced);
   commit(second);
   EXPECT_EQ(results_.at(0).get_id(), get_id(second));
 

@@ -41,7 +41,7 @@ void ProgramCall::initialize(const AsyncClient::Submission& submission, ByteView
                              TransactionCallback&& callback) {
   const TransactionOptions& options = submission.options;
   is_dry_run_ = options.is_dry_run || submission.is_optimistic_read;
-  reset(std::move(callback), options.id && !is_dry_run_ ? &*options.id : nullptr);
+  reset(std::move(callback), options.id && !is_dry_run_ ? &*options.id : nullptr, options.id_owner);
   program_ = client_.programs.find_or_add(submission.transaction);
   timeout_ = options.timeout;
   is_schema_version_fixed_ = options.schema_version.has_value();

@@ -6,8 +6,9 @@
 
 namespace tessdb {
 
-void SchemaChangeCall::start(const CatalogChange& change, TransactionCallback callback) {
-  reset(std::move(callback));
+void SchemaChangeCall::start(const CatalogChange& change, TransactionCallback callback,
+                             SessionOwner id_owner) {
+  reset(std::move(callback), nullptr, id_owner);
   target.deadline = client_.context.compute_deadline();
   encoded_change_ = encode_to_string(change);
   if (encoded_change_.size() > kMaxCatalogSize) {

@@ -10,7 +10,7 @@ class SchemaChangeCall final : public TransactionCall {
  public:
   using TransactionCall::TransactionCall;
 
-  void start(const CatalogChange& change, TransactionCallback callback);
+  void start(const CatalogChange& change, TransactionCallback callback, SessionOwner id_owner = 0);
 
  private:
   void append_transaction(Buffer& output, const RequestHeader& header, WorkerLink& link) override;

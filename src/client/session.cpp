@@ -68,22 +68,37 @@ bool WriteSession::has_new_acknowledgement(PartitionId home) const {
   return homes_[home.value].acknowledged_below < homes_[home.value].releasable_below;
 }
 
-const LocalPointer<WriteSession>& SessionManager::get_open_session(SessionKind kind) {
-  LocalPointer<WriteSession>& session = open_sessions_[static_cast<std::size_t>(kind)];
-  if (!session || session->is_closed() ||
-      session->get_id().opening_epoch.generation < context_.latest_epoch.generation ||
-      context_.now - session->get_opening_time() >= kSessionLifetime) [[unlikely]] {
-    session = boost::make_local_shared<WriteSession>(
-        SessionId{context_.latest_epoch,
-                  make_session_nonce(context_.cluster_id, context_.random())},
-        context_.now, router_.get_partition_count(), kind == SessionKind::kApplication);
-    std::erase_if(sessions_, [this](const LocalPointer<WriteSession>& old_session) {
-      return old_session.local_use_count() == 1 &&
-             context_.now - old_session->get_opening_time() >= 2 * kSessionLifetime;
-    });
-    sessions_.push_back(session);
-  }
-  return session;
+bool SessionManager::uses_owner_tags() const {
+  return views_.get_view().value().active_version >= kOwnerTagVersion;
+}
+
+bool SessionManager::is_usable(const WriteSession& session) const {
+  return !session.is_closed() &&
+         session.get_id().opening_epoch.generation >= context_.latest_epoch.generation &&
+         context_.now - session.get_opening_time() < kSessionLifetime &&
+         (get_owner_tag(session.get_id()) != 0) == uses_owner_tags();
+}
+
+const LocalPointer<WriteSession>& SessionManager::get_open_session(SessionKind kind,
+                                                                   SessionOwner owner) {
+  const auto entry = open_sessions_.find({kind, owner});
+  return entry != open_sessions_.end() && is_usable(*entry->second) ? entry->second
+                                                                    : open_session(kind, owner);
+}
+
+const LocalPointer<WriteSession>& SessionManager::open_session(SessionKind kind,
+                                                               SessionOwner owner) {
+  std::erase_if(open_sessions_, [this](const auto& entry) { return !is_usable(*entry.second); });
+  std::erase_if(sessions_, [this](const LocalPointer<WriteSession>& old_session) {
+    return old_session.local_use_count() == 1 &&
+           context_.now - old_session->get_opening_time() >= 2 * kSessionLifetime;
+  });
+  const SessionId id{context_.latest_epoch,
+                     make_session_nonce(context_.cluster_id, context_.random())};
+  sessions_.push_back(boost::make_local_shared<WriteSession>(
+      uses_owner_tags() ? add_owner_tag(id, owner != 0 ? owner : context_.user) : id, context_.now,
+      router_.get_partition_count(), kind == SessionKind::kApplication));
+  return open_sessions_[{kind, owner}] = sessions_.back();
 }
 
 LocalPointer<WriteSession> SessionManager::find_session(const SessionId& id) const {

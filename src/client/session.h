@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -71,26 +72,31 @@ class SessionManager {
   static constexpr Duration kSessionLifetime = 10min;
   static constexpr Duration kAcknowledgementInterval = 1s;
 
-  SessionManager(ClientContext& context, const Router& router)
-      : context_(context), router_(router) {}
+  SessionManager(ClientContext& context, const ViewTracker& views, const Router& router)
+      : context_(context), views_(views), router_(router) {}
 
+  // An `owner` of 0 is the client's user. The result is valid until the next call.
   // Precondition: the view and an epoch are known.
-  const LocalPointer<WriteSession>& get_open_session(SessionKind kind);
+  const LocalPointer<WriteSession>& get_open_session(SessionKind kind, SessionOwner owner = 0);
   // Returns null for a session of another client, or one that was rotated long ago.
   [[nodiscard]] LocalPointer<WriteSession> find_session(const SessionId& id) const;
   void finish_transaction(WriteSession& session, const TransactionId& id);
   // Later IDs belong to new sessions.
-  void close_sessions() { open_sessions_ = {}; }
+  void close_sessions() { open_sessions_.clear(); }
 
   TimePoint poll();
 
  private:
+  [[nodiscard]] bool uses_owner_tags() const;
+  [[nodiscard]] bool is_usable(const WriteSession& session) const;
+  const LocalPointer<WriteSession>& open_session(SessionKind kind, SessionOwner owner);
   void send_acknowledgements(WriteSession& session);
 
   ClientContext& context_;
+  const ViewTracker& views_;
   const Router& router_;
   std::vector<LocalPointer<WriteSession>> sessions_;
-  std::array<LocalPointer<WriteSession>, 2> open_sessions_;  // Indexed by SessionKind.
+  std::map<std::pair<SessionKind, SessionOwner>, LocalPointer<WriteSession>> open_sessions_;
   TimePoint next_poll_time_ = kNever;
 };
 

@@ -6,8 +6,10 @@
 
 namespace tessdb {
 
-void TransactionCall::reset(TransactionCallback&& callback, const TransactionId* id) {
+void TransactionCall::reset(TransactionCallback&& callback, const TransactionId* id,
+                            SessionOwner id_owner) {
   callback_.swap(callback);
+  id_owner_ = id_owner;
   id_.reset();
   is_id_adopted_ = id != nullptr;
   if (is_id_adopted_) {
@@ -19,7 +21,7 @@ void TransactionCall::reset(TransactionCallback&& callback, const TransactionId*
 }
 
 void TransactionCall::create_id(PartitionId home) {
-  session_ = client_.sessions.get_open_session(SessionKind::kAutomatic);
+  session_ = client_.sessions.get_open_session(SessionKind::kAutomatic, id_owner_);
   session_->start_transaction(id_.emplace(session_->create_id(home)));
   target.partition = home;
   target.is_write = true;
@@ -131,6 +133,10 @@ void TransactionCall::handle_discarded_results(Epoch epoch) {
 }
 
 void TransactionCall::handle_refusal(const Refusal& refusal) {
+  if (refusal.status.get_code() == ErrorCode::kPermissionDenied && id_ && !session_ &&
+      has_other_owner(id_->session, client_.context.user)) {
+    has_open_send = false;  // No node accepts this ID from this user.
+  }
   if (refusal.reason == RefusalReason::kSessionClosed && session_) {
     session_->close();
     if (!has_open_send && !is_id_adopted_) {

@@ -27,7 +27,7 @@ class TransactionCall : public Request {
   // Called after the callback. It may destroy or reuse the call.
   virtual void release() = 0;
 
-  void reset(TransactionCallback&& callback, const TransactionId* id = nullptr);
+  void reset(TransactionCallback&& callback, const TransactionId* id, SessionOwner id_owner);
   // An ID makes the call a write, and sets its target to the ID's home.
   void create_id(PartitionId home);
   // Starts to use the ID that was passed to reset, if any.
@@ -39,8 +39,9 @@ class TransactionCall : public Request {
   // Gives up sending. If an earlier send is open, the home first fences the ID or reports a commit.
   void abandon(Status cause);
 
-  ClientComponents& client_;
+  bool is_id_adopted_ = false;    // This member and the next fit into the padding of Request.
   SchemaVersion schema_version_;  // Of the last send of a program.
+  ClientComponents& client_;
 
  private:
   void handle_execute_reply(ExecuteReply& reply);
@@ -58,7 +59,7 @@ class TransactionCall : public Request {
   // `result` holds everything but the ID.
   void complete(TransactionResult& result);
 
-  bool is_id_adopted_ = false;
+  SessionOwner id_owner_ = 0;  // As in TransactionOptions.
   TransactionCallback callback_;
   std::optional<TransactionId> id_;
   LocalPointer<WriteSession> session_;     // Null unless this call is the first use of its ID.

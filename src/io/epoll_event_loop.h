@@ -91,6 +91,9 @@ class EpollEventLoop final : public EventLoop, private InputSource {
   Transport& get_transport() override {
     return channels_ ? static_cast<Transport&>(*channels_) : *this;
   }
+  [[nodiscard]] std::string get_user_name() const override {
+    return context_.authenticator->get_identity(kControlActor).name;
+  }
   void run_once(Actor& actor, Duration max_wait) override;
   void flush() override;
   void wake() override { mailbox_->wake(); }

@@ -33,6 +33,9 @@ class EventLoop : public Transport {
   [[nodiscard]] virtual int get_descriptor() const = 0;
   [[nodiscard]] virtual TimePoint get_next_deadline() const = 0;
 
+  // Returns the name with which the connections of a client log in.
+  [[nodiscard]] virtual std::string get_user_name() const { return {}; }
+
   // Reads the clock whose times the actor receives.
   [[nodiscard]] virtual TimePoint get_time() const { return std::chrono::steady_clock::now(); }
 };

@@ -199,3 +199,18 @@ def test_audit_records_name_the_sql_user(shared_cluster, connection, add_user):
             ("node*.log", f'change of user "{name}" requested by user "admin": admin')):
         wait_until(lambda: any(f"audit: {record}\n" in path.read_text()
                                for path in shared_cluster.directory.glob(pattern)), record, 30)
+
+
+def test_transaction_id_belongs_to_its_user(shared_cluster, connect, connection, add_user):
+    (name, owner), (other_name, other) = add_user("write"), add_user("write")
+    with owner.transaction():
+        transaction_id = owner.execute("SELECT tessdb_transaction_id()").fetchone()[0]
+        owner.execute("UPDATE account SET balance = 7 WHERE id = 1")
+        with pytest.raises(errors.InsufficientPrivilege):
+            other.execute("SELECT tessdb_outcome(%s)", [transaction_id])
+        result = run_as_user(shared_cluster, other_name, "outcome", transaction_id)
+        assert result.returncode != 0 and "belongs to another user" in result.stderr
+    for resolver in (connect(user=name, password=PASSWORD), connection):
+        answer = resolver.execute("SELECT tessdb_outcome(%s)", [transaction_id]).fetchone()
+        assert answer == ("committed",)
+    assert "committed" in run_as_user(shared_cluster, name, "outcome", transaction_id).stdout

@@ -146,7 +146,8 @@ std::optional<SessionId> OutcomeTable::write_sessions(SessionId first, std::size
   const std::size_t start_size = output.size();
   std::optional<SessionId> next_session;
   archive_.visit_sessions(
-      std::max(first, SessionId{expiry_epoch_}), [&](const SessionId& id, ByteView archived) {
+      std::max(first, SessionId{expiry_epoch_}, SessionOrder()),
+      [&](const SessionId& id, ByteView archived) {
         if (output.size() - start_size > target_bytes) {
           next_session = id;
         } else if (const ActiveSession* session = find_active_session(id)) {

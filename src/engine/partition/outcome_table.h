@@ -28,7 +28,7 @@ class OutcomeTable {
   explicit OutcomeTable(std::size_t reply_limit_bytes) : reply_limit_bytes_(reply_limit_bytes) {}
 
   [[nodiscard]] bool is_expired(const SessionId& id) const {
-    return id.opening_epoch < expiry_epoch_;
+    return get_opening_epoch(id) < expiry_epoch_;
   }
   // Returns nullptr if the session is unknown or expired. The result is valid until the next call
   // of any method.

@@ -221,5 +221,21 @@ TEST(OutcomeTableTest, DropsTheUndoneRepliesOfAnEarlierRelease) {
   EXPECT_EQ(piece.get_view().find("revoked"), ByteView::npos);
 }
 
+TEST(OutcomeTableTest, SessionsOfAllOwnersExpireByTheirOpeningEpochs) {
+  const auto get_id = [](std::uint64_t index) { return add_owner_tag({{1, index}, index}, 5); };
+  OutcomeTable table(kMiB);
+  for (std::uint64_t index = 1; index <= 2000; ++index) {
+    table.add_outcome({{get_id(index), 0}, true}, {1, index});
+  }
+  table.set_expiry_epoch({1, 1501});
+  while (table.free_expired_sessions()) {
+  }
+  EXPECT_LT(table.get_session_count(), 600);
+  EXPECT_TRUE(table.is_expired(get_id(1500)));
+  const OutcomeTable copy = copy_through_pieces(table, kKiB);
+  EXPECT_EQ(copy.get_session_count(), 500);
+  EXPECT_EQ(copy.find_session(get_id(1501))->find_outcome(0), true);
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -35,7 +35,7 @@ Entry consume_entry(ByteView& entries) {
 
 // Returns the suffix of `entries` whose sessions are not below `id`.
 ByteView skip_entries_below(ByteView entries, const SessionId& id) {
-  for (ByteView next = entries; !next.empty() && consume_entry(next).id < id;) {
+  for (ByteView next = entries; !next.empty() && SessionOrder()(consume_entry(next).id, id);) {
     entries = next;
   }
   return entries;
@@ -110,7 +110,8 @@ void SessionArchive::add_pages(ByteView entries) {
 
 std::vector<SessionId> SessionArchive::erase_first_page_before(Epoch epoch) {
   std::vector<SessionId> ids;
-  if (const auto page = pages_.begin(); page != pages_.end() && page->first.opening_epoch < epoch) {
+  if (const auto page = pages_.begin();
+      page != pages_.end() && get_opening_epoch(page->first) < epoch) {
     for (ByteView entries = get_view(page->second); !entries.empty();) {
       ids.push_back(consume_entry(entries).id);
     }

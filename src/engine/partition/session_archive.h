@@ -4,12 +4,21 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "common/buffer.h"
-#include "common/ids.h"
+#include "protocol/session_owner.h"
 
 namespace tessdb {
+
+// Sessions expire in this order.
+struct SessionOrder {
+  bool operator()(const SessionId& left, const SessionId& right) const {
+    return std::tuple(get_opening_epoch(left), left.nonce, get_owner_tag(left)) <
+           std::tuple(get_opening_epoch(right), right.nonce, get_owner_tag(right));
+  }
+};
 
 // An ordered map from session IDs to byte strings that packs neighboring entries into pages. An
 // entry takes about 16 bytes beside its value. An operation takes time linear in the size of a
@@ -37,7 +46,7 @@ class SessionArchive {
 
   void add_pages(ByteView entries);
 
-  absl::btree_map<SessionId, Page> pages_;  // Keyed by the last session of the page.
+  absl::btree_map<SessionId, Page, SessionOrder> pages_;  // Keyed by the last session of the page.
   std::size_t session_count_ = 0;
   std::size_t entry_bytes_ = 0;
   Buffer scratch_;

@@ -276,7 +276,11 @@ Status OutcomeService::check_epoch_announced(Epoch epoch) const {
 
 bool OutcomeService::admit_session(Requesters requesters, const SessionId& session) {
   WorkerEnvironment& environment = primary_.environment;
-  if (const Status status = check_epoch_announced(session.opening_epoch); !status.is_ok()) {
+  // For a replica of an earlier release, an owner tag is part of the epoch.
+  if (const Status status = check_epoch_announced(
+          environment.view.active_version >= kOwnerTagVersion ? get_opening_epoch(session)
+                                                              : session.opening_epoch);
+      !status.is_ok()) {
     environment.refuse_requests(requesters, RefusalReason::kNotServing, status);
     return false;
   }

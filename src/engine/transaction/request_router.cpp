@@ -2,6 +2,7 @@
 
 #include "common/errors.h"
 #include "engine/program/import_log_table.h"
+#include "protocol/session_owner.h"
 
 namespace tessdb {
 namespace {
@@ -116,6 +117,10 @@ void RequestRouter::handle_execute_request(const Message& message) {
       !admit_request(message, queued.requester, request.header, Role::kRestricted)) [[unlikely]] {
     return;
   }
+  if (is_write && !admit_session_owner(message, queued.requester, request.identity->session))
+      [[unlikely]] {
+    return;
+  }
   if (message.payload.size() > kMaxSmallMessageSize && !admit_large_request(environment_, queued))
       [[unlikely]] {
     return;
@@ -156,6 +161,11 @@ void RequestRouter::handle_partition_request(const Message& message, Role requir
   const Requester requester{message.sender, header.request_id, environment_.now};
   if (!decoder.is_ok()) {
     refuse_malformed_request(message, requester);
+    return;
+  }
+  if ((message.type == SchemaChangeRequest::kType || message.type == OutcomeRequest::kType) &&
+      !admit_session_owner(message, requester,
+                           Decoder(decoder.get_remainder()).read<SessionId>())) {
     return;
   }
   if (message.type == SchemaChangeRequest::kType && message.role == Role::kWrite) {
@@ -201,6 +211,11 @@ bool RequestRouter::admit_if_permitted(const Requester& requester, const Status&
     environment_.refuse_request(requester, RefusalReason::kInvalid, permission);
   }
   return permission.is_ok();
+}
+
+bool RequestRouter::admit_session_owner(const Message& message, const Requester& requester,
+                                        const SessionId& session) {
+  return admit_if_permitted(requester, check_session_owner(session, message.role, message.user));
 }
 
 // Every user may read the catalog, and the pages of a scan whose random ID it knows.

@@ -37,6 +37,8 @@ class RequestRouter {
   // Likewise, for a request that the sender's role does not permit.
   bool admit_by_grants(const Message& message, const Requester& requester,
                        const RequestHeader& header);
+  bool admit_session_owner(const Message& message, const Requester& requester,
+                           const SessionId& session);
   bool admit_if_permitted(const Requester& requester, const Status& permission);
   // Counts a request for `partition`. Returns nullptr unless this worker is its primary.
   PartitionServer* find_server(PartitionId partition);

@@ -6,6 +6,7 @@
 #include "engine/transaction/request_router.h"
 #include "engine/transaction/worker_reporter.h"
 #include "protocol/clock_messages.h"
+#include "protocol/session_owner.h"
 
 namespace tessdb {
 namespace {
@@ -207,7 +208,9 @@ void TransactionService::handle_notification(const Message& message) {
     return;
   }
   dispatch_message<AcknowledgeResults>(message, [&](const AcknowledgeResults& results) {
-    replica->state.free_acknowledged_replies(results.session, results.acknowledged_below);
+    if (check_session_owner(results.session, message.role, message.user).is_ok()) {
+      replica->state.free_acknowledged_replies(results.session, results.acknowledged_below);
+    }
   });
   if (replica->server) {
     replica->server->handle_notification(message);

@@ -27,7 +27,7 @@ struct ChangeSubmitter {
     client.truncate_table_async(change.table, change.restarts_sequences, callback);
   }
   void operator()(const ReplaceTables& change) {
-    client.replace_tables_async(change.replacements, change.unchanged_since, callback);
+    client.replace_tables_async(change.replacements, change.unchanged_since, callback, id_owner);
   }
   void operator()(const ChangeSqlObjects& change) {
     client.change_sql_objects_async(change.changes, callback);
@@ -44,6 +44,7 @@ struct ChangeSubmitter {
 
   AsyncClient& client;
   TransactionCallback callback;
+  std::uint64_t id_owner = 0;  // Only a replacement, for COPY, needs no admin.
 };
 
 void check_change_result(const CatalogChange& change, const TransactionResult& result) {
@@ -71,7 +72,8 @@ TransactionResult submit_change(const CatalogChange& change, ClusterContext& clu
                                 SessionTask& task) {
   return task.wait_for_callback<TransactionResult>(
       [&](auto callback) {
-        std::visit(ChangeSubmitter{cluster.client, std::move(callback)}, change);
+        std::visit(ChangeSubmitter{cluster.client, std::move(callback), task.get_id_owner()},
+                   change);
       },
       SessionTask::Interruptible::kNo);
 }

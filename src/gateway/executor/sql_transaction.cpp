@@ -350,8 +350,8 @@ void SqlTransaction::discard_unexecuted_steps() {
 
 TransactionId SqlTransaction::get_or_create_id() {
   if (!id_) {
-    id_ = cluster_.call_client<TransactionId>(task_, &AsyncClient::create_transaction_id_async,
-                                              PreparedTransaction(), Parameters());
+    id_ = cluster_.call_client<TransactionId>(
+        task_, &AsyncClient::create_owned_transaction_id_async, task_.get_id_owner());
   }
   return *id_;
 }
@@ -517,6 +517,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   options.allows_large_results = false;
   options.waits_for_durability = is_commit && waits_for_durability_;
   options.id = is_commit ? id_ : std::nullopt;
+  options.id_owner = task_.get_id_owner();
   options.is_dry_run = has_write && !is_commit;
   while (true) {
     task_.check_interrupts();

@@ -7,6 +7,7 @@
 #include "gateway/protocol/query_protocol.h"
 #include "gateway/protocol/startup.h"
 #include "gateway/runtime/grant_writer.h"
+#include "protocol/session_owner.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -109,6 +110,7 @@ class GatewayWorker::Session {
     const ConnectionSlot slot(gateway_.connection_count);
     StartupRequest& request = startup_.emplace(authenticate_client());
     slot.check_limit(gateway_.limits.max_client_count);
+    task.set_id_owner(get_session_owner(request.identity.user));
     task.set_access_check([this] {
       gateway_.wait_for_users_lease(task);
       revalidate_user();

@@ -73,6 +73,9 @@ class SessionTask {
   // check_access calls `check`, which may wait, and throws unless the session's login is valid.
   void set_access_check(std::function<void()> check) { check_access_ = std::move(check); }
   void check_access() const { check_access_(); }
+  // The TransactionOptions::id_owner of the session's user.
+  void set_id_owner(std::uint64_t owner) { id_owner_ = owner; }
+  [[nodiscard]] std::uint64_t get_id_owner() const { return id_owner_; }
   // These call check_shutdown, and throw 57014 once the statement is cancelled or its timeout has
   // passed.
   void check_interrupts();
@@ -110,6 +113,7 @@ class SessionTask {
   Fiber fiber_;
   std::function<void()> request_wake_;
   std::function<void()> check_access_ = [] {};
+  std::uint64_t id_owner_ = 0;
   std::optional<std::string> shutdown_reason_;
   std::optional<TransactionId> unreported_commit_;
   std::uint32_t iteration_count_ = 0;

@@ -4,9 +4,17 @@
 
 #include "gateway/session/sql_session.h"
 #include "gateway/types/array_value.h"
+#include "protocol/session_owner.h"
 
 namespace tessdb::gateway {
 namespace {
+
+// The nodes let the gateway use every ID.
+TransactionId parse_own_transaction_id(std::string_view text, const SessionIdentity& identity) {
+  const TransactionId id = get_or_throw(parse_transaction_id(text));
+  throw_if_failed(check_session_owner(id.session, identity.role, identity.user), std::nullopt);
+  return id;
+}
 
 // A lost epoch is a result, because its error would tell a driver to repeat this transaction.
 std::string wait_until_protected(ClusterContext& cluster, SessionTask& task, Epoch epoch) {
@@ -132,9 +140,9 @@ Value SqlSession::call_session_function(SessionFunction function, ValueView argu
       return tessdb::to_string(get_transaction().get_or_create_id());
     case SessionFunction::kOutcome:
       require_writer();  // It aborts a transaction that has no outcome yet.
-      return tessdb::to_string(
-          cluster_.call_client<Outcome>(task_, &AsyncClient::get_outcome_async,
-                                        get_or_throw(parse_transaction_id(argument.get_string()))));
+      return tessdb::to_string(cluster_.call_client<Outcome>(
+          task_, &AsyncClient::get_outcome_async,
+          parse_own_transaction_id(argument.get_string(), identity_)));
     case SessionFunction::kLastCommitEpoch:
       return get_last_commit_epoch();
     case SessionFunction::kDurableEpoch:

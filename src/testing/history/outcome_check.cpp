@@ -1,5 +1,6 @@
 #include <map>
 
+#include "protocol/session_owner.h"
 #include "testing/history/analysis.h"
 
 namespace tessdb::history {
@@ -105,7 +106,7 @@ bool may_have_expired(const Analysis& analysis, const AnalyzedOperation& write,
   if (!epoch_count) {
     return false;
   }
-  Epoch last_retained_epoch = write.operation->transaction_id.session.opening_epoch;
+  Epoch last_retained_epoch = get_opening_epoch(write.operation->transaction_id.session);
   last_retained_epoch.number += *epoch_count;
   return std::ranges::none_of(analysis.operations, [&](const AnalyzedOperation& later) {
     return later.operation->kind == OperationKind::kTransaction && later.has_epoch() &&

@@ -5,7 +5,6 @@ The user `proxy` has only INSERT on `note`. It reads its own tessdb_transaction_
 notes with the library under the next IDs. The user `billing` then debits 5 accounts as the manual
 shows, with tessdb_transaction_id(). Control: the notes are not inserted.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user, list_adjacent_ids, run_library_client
 from reproductions.common import run_reproduction, start_cluster

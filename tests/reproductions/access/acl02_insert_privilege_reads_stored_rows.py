@@ -4,7 +4,6 @@ The user has only INSERT on `voucher`. It inserts an existing key with the libra
 expression of column("amount"). The error tells whether a comparison with the stored value holds, so
 31 inserts yield the value. Control: it tries a plain read.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user, run_library_client
 from reproductions.common import run_reproduction, start_cluster

@@ -4,7 +4,6 @@ The user `proxy` has only INSERT on `note`. Another user commits an UPDATE ... R
 `account` with tessdb_transaction_id(). `proxy` calls get_outcome for the IDs beside its own, and
 receives the returned values. Control: the other user takes no transaction ID.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user, list_adjacent_ids, run_library_client
 from reproductions.common import get_client_path, run_reproduction, start_cluster

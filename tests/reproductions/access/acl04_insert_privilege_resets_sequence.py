@@ -3,7 +3,6 @@
 A user with only INSERT on `cdr` erases the row of "cdr.$sequences" with the library. The rows with
 the first values were archived and deleted before. Control: the user only allocates a value.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user, run_library_client
 from reproductions.common import run_reproduction, start_cluster

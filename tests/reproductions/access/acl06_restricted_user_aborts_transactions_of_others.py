@@ -4,7 +4,6 @@ The user has only EXECUTE on a function that accesses no table, and uses only SQ
 tessdb_outcome for the IDs beside its own. Then another user's next transactions with an ID, and its
 INSERT of 3,000 rows, fail without a competitor. Control: it makes no such calls.
 """
-# Known issue: expected to fail.
 
 import concurrent.futures
 

@@ -3,7 +3,6 @@
 The user has only INSERT. Its library insert with returning_all_columns receives a column's default.
 Control: the same insertion in SQL.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user, run_library_client
 from reproductions.common import run_reproduction, start_cluster

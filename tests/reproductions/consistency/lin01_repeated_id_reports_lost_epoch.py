@@ -5,7 +5,6 @@ as an application does that has lost its note of the result, and gets a success 
 site then loses power. The status of that epoch must agree with the balance. Control: it checks the
 epoch of the first result. Requires root.
 """
-# Known issue: expected to fail.
 
 from harness.power import PowerControl
 from reproductions.common import require, run_reproduction, start_cluster

@@ -4,7 +4,6 @@
 One program validates a tariff with expect_result, and debits the 40,000 accounts of a list in a
 loop whose max_row_count is 40,000. Control: the program has no expect_result.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction
 from reproductions.library.support import check_loop

@@ -1,0 +1,3 @@
+# ACL6
+
+See [ACL1](ACL1.md), which has the same cause.

@@ -1,0 +1,41 @@
+#include "client/test_fixture.h"
+
+namespace tessdb {
+namespace {
+
+using SessionTest = ClientCoreFixture;
+
+TEST_F(SessionTest, EachOwnerHasItsOwnSession) {
+  const SessionOwner billing = get_session_owner("billing");
+  const SessionOwner proxy = get_session_owner("proxy");
+  std::vector<SessionId> sessions;
+  for (const SessionOwner owner : {billing, proxy, billing}) {
+    start(debit_, 7, {.id_owner = owner});
+    sessions.push_back(get_id(take_send(1ms)).session);
+    EXPECT_FALSE(has_other_owner(sessions.back(), owner));
+  }
+  EXPECT_TRUE(has_other_owner(sessions[0], proxy));
+  EXPECT_TRUE(has_other_owner(sessions[1], billing));
+  EXPECT_EQ(sessions[0], sessions[2]);
+}
+
+TEST_F(SessionTest, OwnerTagsStartWhenTheirVersionIsActive) {
+  view.active_version = {5};
+  start(debit_);
+  EXPECT_EQ(get_id(take_send()).session.opening_epoch, epochs.announced);
+  view.active_version = kOwnerTagVersion;
+  ++view.number.value;
+  notify_subscribers();
+  start(debit_);
+  EXPECT_NE(get_owner_tag(get_id(take_send(1ms)).session), 0);
+}
+
+TEST_F(SessionTest, RefusedIdOfAnotherUserIsNoUnknownOutcome) {
+  const TransactionId id{add_owner_tag({epochs.announced, 5}, get_session_owner("other"))};
+  start(debit_, 7, {.id = id});
+  refuse(take_send(), RefusalReason::kInvalid, ErrorCode::kPermissionDenied);
+  EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kPermissionDenied));
+}
+
+}  // namespace
+}  // namespace tessdb
