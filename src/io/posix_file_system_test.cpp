@@ -91,6 +91,19 @@ TEST_F(PosixFileSystemTest, SharedMemoryRejectsCopiesAndLaterChanges) {
   }
 }
 
+// A resize that stalls changes the file long after the last stamp.
+TEST_F(PosixFileSystemTest, SharedMemoryAcceptsAFileWhoseWriterEndedDuringAResize) {
+  FileSystem& shared_memory = *file_system_->get_shared_memory();
+  const std::unique_ptr<File> file = *shared_memory.open_file("mapped", {.create = true});
+  constexpr std::ptrdiff_t kHeaderBytes = 64;
+  char* const header = file->resize_mapping(kDiskBlockSize)->data() - kHeaderBytes;
+  std::fill_n(header + 8, 8, '\0');  // The time of the stamp.
+  EXPECT_EQ(shared_memory.open_file("mapped", {}).get_code(), ErrorCode::kCorruption);
+  header[16] = 1;  // The flag of a running resize.
+  EXPECT_TRUE(shared_memory.open_file("mapped", {}).is_ok());
+  EXPECT_TRUE(shared_memory.remove_file("mapped").is_ok());
+}
+
 TEST_F(PosixFileSystemTest, CreatesRenamesAndRemovesFiles) {
   EXPECT_EQ(file_system_->open_file("a", {}).get_code(), ErrorCode::kNotFound);
   for (const char* name : {"c", "a", "b"}) {

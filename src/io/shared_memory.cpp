@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <atomic>
 #include <chrono>
@@ -18,6 +19,9 @@ namespace {
 struct WriterStamp {
   std::uint64_t inode = 0;
   std::int64_t nanoseconds = 0;  // Since 1970. It never decreases, even if the clock is set back.
+  // A resize faults pages in, and each fault sets the change time. Under memory pressure that takes
+  // any time, and ends with the OOM killer.
+  std::uint64_t is_resizing = 0;
 };
 
 constexpr std::size_t kStampBytes = 64;
@@ -49,7 +53,7 @@ class SharedMemoryFile final : public File {
     const auto change_time = std::chrono::seconds(attributes.st_ctim.tv_sec) +
                              std::chrono::nanoseconds(attributes.st_ctim.tv_nsec);
     if (stamp.inode == attributes.st_ino &&
-        (change_time - kMaxStampDelay).count() <= stamp.nanoseconds) {
+        (stamp.is_resizing != 0 || (change_time - kMaxStampDelay).count() <= stamp.nanoseconds)) {
       return {};
     }
     spdlog::warn("ignoring {}: it is a copy, or was changed after its writer had ended",
@@ -93,8 +97,13 @@ class SharedMemoryFile final : public File {
     // stops the page faults of all threads and interrupts their CPUs (journal/disk_limit.md).
     constexpr std::size_t kMinMappingBytes = 128 * kMiB;
     const std::size_t file_bytes = kStampBytes + size;
-    TESSDB_RETURN_IF_ERROR(change_file(
-        [&] { return map_file(file_bytes, std::max(2 * file_bytes, kMinMappingBytes)); }));
+    TESSDB_RETURN_IF_ERROR(change_file([&] {
+      get_stamp().is_resizing = 1;
+      Status status = map_file(file_bytes, std::max(2 * file_bytes, kMinMappingBytes));
+      update_stamp();
+      get_stamp().is_resizing = 0;
+      return status;
+    }));
     return mapping_.subspan(kStampBytes, size);
   }
 
@@ -143,7 +152,8 @@ class SharedMemoryFile final : public File {
 
 class SharedMemoryFileSystem final : public FileSystem {
  public:
-  explicit SharedMemoryFileSystem(std::string prefix) : prefix_(std::move(prefix)) {}
+  SharedMemoryFileSystem(std::string prefix, uid_t owner)
+      : prefix_(std::move(prefix)), owner_(owner) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
     TESSDB_ASSIGN_OR_RETURN(
@@ -179,22 +189,32 @@ class SharedMemoryFileSystem final : public FileSystem {
 
   Status sync_directory() override { return {}; }
 
+  // A tmpfs without a limit has no blocks.
+  std::optional<DiskSpace> measure_space() override {
+    struct statvfs space {};
+    if (statvfs(kDirectory, &space) != 0 || space.f_blocks == 0) {
+      return std::nullopt;
+    }
+    return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+  }
+
  private:
-  static constexpr std::string_view kDirectory = "/dev/shm";
+  static constexpr const char* kDirectory = "/dev/shm";
 
   [[nodiscard]] std::string get_path(const std::string& name) const {
     return fmt::format("{}/{}{}", kDirectory, prefix_, name);
   }
 
-  static Result<std::unique_ptr<SharedMemoryFile>> open_path(const std::string& path, int flags) {
+  [[nodiscard]] Result<std::unique_ptr<SharedMemoryFile>> open_path(const std::string& path,
+                                                                    int flags) const {
     FileDescriptor descriptor(
         open(path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
     struct stat attributes {};
     if (!descriptor.is_open() || fstat(descriptor.get(), &attributes) != 0) {
       return make_system_error("open", path);
     }
-    // Every user can create files there.
-    if (attributes.st_uid != geteuid()) {
+    // Every user can create files there. The owner of the directory could change its data anyway.
+    if (attributes.st_uid != geteuid() && attributes.st_uid != owner_) {
       return make_error(ErrorCode::kIoError, "{} belongs to user {}; expected user {}", path,
                         attributes.st_uid, geteuid());
     }
@@ -205,12 +225,14 @@ class SharedMemoryFileSystem final : public FileSystem {
   }
 
   std::string prefix_;
+  uid_t owner_;  // Of the data directory.
 };
 
 }  // namespace
 
-std::unique_ptr<FileSystem> open_shared_memory(std::uint64_t device, std::uint64_t inode) {
-  return std::make_unique<SharedMemoryFileSystem>(fmt::format("tessdb-{}-{}.", device, inode));
+std::unique_ptr<FileSystem> open_shared_memory(const struct stat& directory) {
+  return std::make_unique<SharedMemoryFileSystem>(
+      fmt::format("tessdb-{}-{}.", directory.st_dev, directory.st_ino), directory.st_uid);
 }
 
 }  // namespace tessdb

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include "common/file_system.h"
 
 namespace tessdb {
 
-// Returns the files of /dev/shm that belong to the directory with that device and inode number.
+// Returns the files of /dev/shm that belong to the directory with those attributes.
 //
 // A successor takes such a file as proof that its writer did nothing later. So open_file returns
 // kCorruption for a file that was changed after its writer's last call, or is a copy. Only a file
 // that was opened with `create` can be written. Call File::sync after stores to its mapping, which
 // then only reads the clock.
-std::unique_ptr<FileSystem> open_shared_memory(std::uint64_t device, std::uint64_t inode);
+std::unique_ptr<FileSystem> open_shared_memory(const struct stat& directory);
 
 }  // namespace tessdb
