@@ -1,4 +1,4 @@
-# MEMB247: a second crash of the arbitrator causes a cluster recovery (fixed, apart from rarer cases without a test)
+# MEMB247: a second crash of the arbitrator causes a cluster recovery (fixed)
 
 - **Found by:** `tessdb_sim` on 2f0f4773, with 4500030993 and 4500046473 of about 47,000 seeds: `with crashes on running hosts: a cluster recovery has discarded commits`.
 - **Symptom:** the arbitrator is the only witness of a group, and crashes on a running host. The group's only live replica loses power. The next arbitrator
@@ -8,6 +8,5 @@
 - **Fix:** until its admission, each worker keeps an empty file in `/dev/shm` whose name has the process that it replaces. It removes the file before it acknowledges
   a record. If the file of the listed process exists, a log that covers the replaced process in every term covers the listed one too.
   The proof is not used while a declaration discards epochs.
-- **Still open, by reading the code:** the proof spans one admission, and needs the first process's log end in the files. So the recovery remains if two successive
-  processes each miss their admission, or if the first process was covered only by its idle marker or by following the primary.
+- **Remainder:** that proof spanned one admission. See [RST7](RST7.md).
 - **Test:** `ArbitratorLogScenarioTest.RackTakesOverAfterACrashOfAnArbitratorThatMissedItsAdmission` and `AdmittedArbitratorRemovesItsAdmissionMarker`.

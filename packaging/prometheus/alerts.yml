@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} fails, stalls or lags"
 
+      - alert: TessdbMirrorIncomplete
+        expr: max by (instance) (tessdb_incomplete_mirrors) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "/dev/shm has no room for what a crash of {{ $labels.instance }} would lose"
+
       - alert: TessdbMemoryHigh
         expr: max by (instance) (tessdb_worker_memory_percent) > 85
         for: 1m

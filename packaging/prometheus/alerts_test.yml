@@ -23,6 +23,7 @@ tests:
       - {series: 'tessdb_failed_subscriptions{instance="a"}', values: 0x40}
       - {series: 'tessdb_subscription_log_overflow{instance="a"}', values: 0x6 1x33}
       - {series: 'tessdb_disk_unhealthy{instance="a",thread="control"}', values: 0x6 1x33}
+      - {series: 'tessdb_incomplete_mirrors{instance="a",thread="worker-0"}', values: 0x6 1x33}
       - series: tessdb_oldest_prepare_age_milliseconds{instance="a",thread="worker-0"}
         values: 2x6 6000x33
       - series: tessdb_expiry_lag_milliseconds{instance="a",thread="worker-0"}
@@ -43,6 +44,7 @@ tests:
           - {labels: '{alertname="TessdbGatewayConnectionsHigh"}', value: 1}
           - {labels: '{alertname="TessdbGatewayDisconnected"}', value: 1}
           - {labels: '{alertname="TessdbGroupOffline"}', value: 1}
+          - {labels: '{alertname="TessdbMirrorIncomplete"}', value: 1}
           - {labels: '{alertname="TessdbOldPrepare"}', value: 1}
           - {labels: '{alertname="TessdbFailoverSuspended"}', value: 1}
           - {labels: '{alertname="TessdbSiteFenced"}', value: 1}

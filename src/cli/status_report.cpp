@@ -9,11 +9,23 @@
 #include "cli/placement_report.h"
 #include "cluster/membership/diagnostics.h"
 #include "cluster/membership/takeover_status.h"
+#include "cluster/replication/mirror_health.h"
 
 namespace tessdb {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+std::string describe_reason(NodeId node, const ClusterStatus& status) {
+  std::string reason = status.get_reason(node);
+  if (const Result<NodeStatus>& reply = status.get_reply(node); reason.empty() && reply.is_ok()) {
+    const auto gauge = reply->metrics.find(std::string(kIncompleteMirrorsGauge));
+    if (gauge != reply->metrics.end() && gauge->second > 0) {
+      return std::string(kIncompleteMirrorReason);
+    }
+  }
+  return reason;
+}
 
 Json describe_process(const ProcessConfig& process, const ClusterStatus& status) {
   const Result<NodeStatus>& reply = status.get_reply(process.id);
@@ -23,7 +35,7 @@ Json describe_process(const ProcessConfig& process, const ClusterStatus& status)
           {"address", fmt::format("{}:{}", process.host, process.port)},
           {"data_directory", process.data_directory},
           {"serving", reply.is_ok() && reply->is_serving},
-          {"reason", status.get_reason(process.id)},
+          {"reason", describe_reason(process.id, status)},
           {"metrics", reply.is_ok() ? Json(reply->metrics) : Json::object()}};
 }
 
@@ -417,6 +429,9 @@ std::string format_status_report(const Json& report) {
                     format_cell(node, "/metrics/memory_used_bytes", 0, kMiB),
                     format_cell(node, "/request_rate", 0), format_cell(node, "/latency_ms/p50", 2),
                     format_cell(node, "/latency_ms/p99", 2), format_note(node));
+  }
+  if (report["arbitrator"]["reason"] == kIncompleteMirrorReason) {
+    text += fmt::format("\nArbitrator: {}.\n", kIncompleteMirrorReason);
   }
   return text + format_placement(report["placement"]) + format_protection(report) +
          format_subscriptions(report["subscriptions"]) +

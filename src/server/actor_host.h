@@ -38,6 +38,7 @@ class ActorHost final : public ProcessControl {
   // Delivers `frames` to `actor_index`, with that actor as their sender.
   void post_frames(ActorIndex actor_index, Buffer frames);
   [[nodiscard]] Authenticator& get_authenticator() const { return *authenticator_; }
+  [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   // Returns an error that names a network thread that completed no iteration within `timeout`.
   Status check_responsiveness(Duration timeout) const;
   // Returns the status of the first exit request.

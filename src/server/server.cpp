@@ -7,6 +7,8 @@
 #include "cluster/membership/readiness.h"
 #include "cluster/node/actor_factory.h"
 #include "cluster/node/process_exit.h"
+#include "cluster/replication/inherited_mirrors.h"
+#include "cluster/replication/mirror_health.h"
 #include "common/cpu_affinity.h"
 #include "common/huge_pages.h"
 #include "io/posix_file_system.h"
@@ -57,9 +59,13 @@ Result<std::string> report_health(const ActorHost& host) {
 }
 
 Result<std::string> report_readiness(const ActorHost& host) {
-  if (const auto readiness = static_cast<Readiness>(host.collect_metrics()["readiness"]);
+  auto metrics = host.collect_metrics();
+  if (const auto readiness = static_cast<Readiness>(metrics["readiness"]);
       readiness != Readiness::kReady) {
     return Status(ErrorCode::kUnavailable, std::string(to_string(readiness)));
+  }
+  if (metrics[std::string(kIncompleteMirrorsGauge)] > 0) {
+    return Status(ErrorCode::kUnavailable, std::string(kIncompleteMirrorReason));
   }
   return report_health(host);
 }
@@ -126,7 +132,8 @@ Status run_server(ClusterConfig config, NodeId node) {
   start_logging(describe_process(node));
   if (const std::string& address = config.network.listen_address;
       !wait_for_own_address(address.empty() ? config.get_process(node).host : address, signals)) {
-    exit_process({});
+    const bool has_mirrors = !list_inherited_mirrors(file_system->get_shared_memory(), {}).empty();
+    exit_process(has_mirrors ? make_unsaved_mirror_error() : Status());
   }
   TESSDB_ASSIGN_OR_RETURN(standby_files, prepare_standby_files(*file_system));
   const std::jthread allocator_decay_thread = start_allocator_decay_thread(
@@ -174,6 +181,10 @@ Status run_server(ClusterConfig config, NodeId node) {
   }
   if (host.is_restart_requested() && status.is_ok()) {
     restart_process(allowed_cpus);
+  }
+  // A retired node has removed no file, and a thread may have created one again.
+  if (status.is_ok()) {
+    remove_saved_mirrors(file_system->get_shared_memory(), host.get_incarnation());
   }
   exit_process(status);
 }

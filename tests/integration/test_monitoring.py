@@ -1,5 +1,6 @@
 """The HTTP endpoints and the alert rules, with a real Prometheus."""
 
+import contextlib
 import json
 import re
 import urllib.error
@@ -124,3 +125,33 @@ def test_node_is_healthy_but_not_ready_without_a_quorum(cluster):
     cluster.kill_nodes(3, 4)
     wait_until(lambda: fetch_url(port, "/ready")[0] == 503, "the loss of the quorum")
     assert fetch_url(port, "/health") == (200, "ok\n")
+
+
+def try_make_directory(path):
+    with contextlib.suppress(FileExistsError):
+        path.mkdir()
+    return path.is_dir()
+
+
+@pytest.mark.parametrize("process_id", [ARBITRATOR, 1])
+def test_process_without_its_mirror_is_not_ready_until_it_has_created_it(cluster, process_id):
+    def get_reason():
+        status = cluster.get_status()
+        return [status["arbitrator"], *status["nodes"]][process_id]["reason"]
+
+    port = cluster.get_metrics_port(process_id)
+    cluster.wait_until_healthy()
+    path = wait_until(lambda: next((path for path in cluster.list_shared_memory(process_id)
+                                    if path.suffix == ".votes"), None))
+    partial_path = path.with_name(path.name + ".partial")
+    wait_until(lambda: try_make_directory(partial_path))  # No file of that name can be created.
+    try:
+        path.unlink(missing_ok=True)
+        wait_until(lambda: "/dev/shm" in fetch_url(port, "/ready")[1], "the reason of /ready")
+        wait_until(lambda: "/dev/shm" in get_reason(), "the reason of the status")
+        wait_until(lambda: "/dev/shm" in cluster.run_command("status", check=False).stdout)
+        assert 'tessdb_incomplete_mirrors{thread="control"} 1\n' in fetch_url(port, "/metrics")[1]
+    finally:
+        partial_path.rmdir()
+    wait_until(lambda: fetch_url(port, "/ready")[0] == 200, "the readiness")
+    assert path.exists()

@@ -66,7 +66,8 @@ Result<std::vector<LocatedWitnessPiece>> list_witness_pieces(FileSystem& files,
     const Result<LocatedWitnessPiece> piece =
         read_piece_header(reader, offset, is_dense ? 32 * kDiskBlockSize : 0);
     if (piece.get_code() == ErrorCode::kCorruption) {
-      break;
+      offset += kDiskBlockSize;  // Each piece starts a block, and a checksum covers its offset.
+      continue;
     }
     TESSDB_RETURN_IF_ERROR(piece.get_status());
     pieces.push_back(*piece);
@@ -84,6 +85,16 @@ Result<std::vector<LocatedWitnessPiece>> list_witness_pieces(FileSystem& files,
     }
   }
   return intact_pieces;
+}
+
+Status verify_witness_piece(FileSystem& files, const std::string& name,
+                            const LocatedWitnessPiece& piece) {
+  TESSDB_ASSIGN_OR_RETURN(reader, ChunkReader::open(files, name, compute_witness_file_id(name)));
+  const std::uint64_t offset = round_down_to_block(piece.records_offset);
+  const std::size_t piece_bytes =
+      piece.records_offset - offset + kChunkHeaderSize + piece.header.record_bytes;
+  TESSDB_RETURN_IF_ERROR(read_piece_header(reader, offset, piece_bytes).get_status());
+  return read_records_chunk(reader, piece).get_status();
 }
 
 Result<std::string> read_witness_records(FileSystem& files, const std::string& name,

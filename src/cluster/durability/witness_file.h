@@ -33,10 +33,14 @@ class WitnessFileWriter {
   std::uint64_t synced_offset_ = 0;
 };
 
-// Returns the pieces before the first damaged header, without those that a power loss has torn.
+// Returns the pieces with intact headers, without those that a power loss has torn.
 // Syncs the file first, because its writer may have crashed before it did.
 Result<std::vector<LocatedWitnessPiece>> list_witness_pieces(FileSystem& files,
                                                              const std::string& name);
+
+// Returns kCorruption if the header or the records are damaged or missing.
+Status verify_witness_piece(FileSystem& files, const std::string& name,
+                            const LocatedWitnessPiece& piece);
 
 // Returns kCorruption if the records are damaged.
 Result<std::string> read_witness_records(FileSystem& files, const std::string& name,

@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/replication/idle_marker.h"
-#include "cluster/replication/mirror_files.h"
-#include "cluster/replication/tail_mirror.h"
+#include "cluster/durability/damage_report.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -23,8 +21,9 @@ bool counts_toward_limit(const WitnessPieceHeader& header) {
 }
 
 bool is_newer_tail(const WitnessPieceHeader& left, const WitnessPieceHeader& right) {
-  return std::tie(left.view, left.last, left.coverage.value().last_term) >
-         std::tie(right.view, right.last, right.coverage.value().last_term);
+  // Of two tails with one end, the longer one needs less of the disk's log.
+  return std::tie(left.view, left.last, left.coverage.value().last_term, right.base) >
+         std::tie(right.view, right.last, right.coverage.value().last_term, left.base);
 }
 
 }  // namespace
@@ -75,23 +74,36 @@ TimePoint WitnessStore::poll(TimePoint now) {
     sync_file(due_files_.extract(due_files_.begin()).value());
     evict_oldest_pieces();
   }
-  const auto has_work = [&] { return !has_published_earlier_logs_ || !unused_names_.empty(); };
+  const auto has_work = [&] {
+    return !has_published_earlier_logs_ || !unused_names_.empty() || !pending_imports_.empty();
+  };
   if (has_work() && now >= retry_time_ && due_files_.empty()) {
-    // Under load, every round of syncs can leave a file to remove.
-    Status status = remove_unused_files();
-    if (status.is_ok() && !has_published_earlier_logs_) {
-      status = read_next_earlier_file();
-    }
-    if (!status.is_ok()) {
+    if (const Status status = do_file_work(); !status.is_ok()) {
       report_error(status);
       retry_time_ = now + context_.config.durability.disk_retry_interval;
-      send_to_workers(WitnessFilesRead{});  // The cluster must not wait for a failed disk.
     }
   }
   file_bytes_gauge_.set(static_cast<std::int64_t>(file_bytes_));
-  return sync_start_time_
-             ? now
-             : std::max(now, std::min(sync_time_, has_work() ? retry_time_ : space_time_));
+  if (sync_start_time_) {
+    return now;
+  }
+  const TimePoint scrub_time = scrub_files(now);
+  return std::max(now, std::min({sync_time_, scrub_time, has_work() ? retry_time_ : space_time_}));
+}
+
+// A file that cannot be read now may have the only copy of commits, so the workers wait for it.
+// They wait for no removal and no import.
+Status WitnessStore::do_file_work() {
+  // Under load, every round of syncs can leave a file to remove.
+  const Status removal = remove_unused_files();
+  if (has_published_earlier_logs_) {
+    return removal.is_ok() ? write_pending_imports() : removal;
+  }
+  Status status = read_next_earlier_file();
+  if (!status.is_ok()) {
+    send_to_workers(WitnessFilesRead{.is_ok = false});
+  }
+  return status;
 }
 
 std::int64_t WitnessStore::count_logs() const {
@@ -160,41 +172,6 @@ std::string WitnessStore::make_file_name(FileNumber number) const {
   return fmt::format("{}{:016x}.{}", kWitnessFilePrefix, context_.incarnation.value, number);
 }
 
-// After an error, such as a full disk, the other files are still read. The next start tries again.
-void WitnessStore::import_tail_mirrors() {
-  const Result<std::vector<std::string>> names = shared_memory_->list_files();
-  if (!names.is_ok()) {
-    spdlog::error("cannot find the ends of earlier witness logs: {}", names.get_status());
-    return;
-  }
-  for (const std::string& name : *names) {
-    if (is_mirror_of(name, context_.incarnation) || is_idle_marker(name) ||
-        name.starts_with(kMirrorFilePrefix)) {
-      continue;
-    }
-    const std::string file_name = make_file_name(++last_file_number_);
-    if (const Status status = import_tail_mirror(name, file_name); !status.is_ok()) {
-      spdlog::error("cannot restore the end of a witness log: {}", status);
-      unused_names_.push_back(file_name);
-    } else {
-      unread_names_.value().push_back(file_name);
-    }
-  }
-}
-
-Status WitnessStore::import_tail_mirror(const std::string& mirror_name,
-                                        const std::string& file_name) {
-  TESSDB_ASSIGN_OR_RETURN(pieces, read_tail_mirror(*shared_memory_, mirror_name,
-                                                   context_.config.replication.copy_piece_bytes));
-  TESSDB_ASSIGN_OR_RETURN(writer, WitnessFileWriter::create(files_, file_name));
-  for (MirroredPiece& piece : pieces) {
-    piece.header.sequence = ++last_sequence_;
-    TESSDB_RETURN_IF_ERROR(writer.append_piece(piece.header, piece.records).get_status());
-  }
-  TESSDB_RETURN_IF_ERROR(writer.sync_pieces(files_));
-  return shared_memory_->remove_file(mirror_name);
-}
-
 // One file for each call, so that the writes of the workers continue meanwhile.
 Status WitnessStore::read_next_earlier_file() {
   if (!unread_names_) {
@@ -209,8 +186,9 @@ Status WitnessStore::read_next_earlier_file() {
   }
   // Their pieces are the newest, so their sequence numbers follow those of all files.
   if (unread_names_->empty() && shared_memory_ != nullptr &&
-      !std::exchange(has_imported_mirrors_, true)) {
-    import_tail_mirrors();
+      !std::exchange(has_loaded_mirrors_, true)) {
+    load_tail_mirrors();
+    report_error(write_pending_imports());
     return {};
   }
   if (unread_names_->empty()) {
@@ -249,7 +227,7 @@ Status WitnessStore::publish_earlier_logs() {
       log.pieces.push_back({key.second, header});
       continue;
     }
-    auto records = read_witness_records(files_, file_uses_.at(location.file).name, location.piece);
+    auto records = read_records(location);
     if (records.get_code() == ErrorCode::kCorruption ||
         (log.tail && !is_newer_tail(header, log.tail->header))) {
       obsolete_tails.push_back(key);
@@ -329,7 +307,7 @@ Status WitnessStore::append_piece(WitnessPieceId id, const WitnessPieceHeader& h
   const FileNumber number = open_files_.at(owner);
   TESSDB_ASSIGN_OR_RETURN(piece,
                           file_uses_.at(number).writer.value().append_piece(header, records));
-  add_piece(id, {number, piece});
+  add_piece(id, {number, piece, /*is_synced=*/false});
   return {};
 }
 
@@ -361,6 +339,8 @@ void WitnessStore::sync_file(FileNumber number) {
   for (const auto& [worker, key] : writes) {
     if (!status.is_ok()) {
       discard_piece(key);
+    } else if (const auto entry = locations_.find(key); entry != locations_.end()) {
+      entry->second.is_synced = true;
     }
     context_.transport.send(worker, WitnessPieceWritten{key.first, key.second, status.is_ok()});
   }
@@ -388,9 +368,11 @@ void WitnessStore::read_piece(const ReadWitnessPiece& request, Endpoint worker) 
     context_.transport.send(worker, WitnessPieceRead{request.partition, request.id});
     return;
   }
-  const Result<std::string> records =
-      read_witness_records(files_, file_uses_.at(entry->second.file).name, entry->second.piece);
-  if (!records.is_ok()) {
+  const Result<std::string> records = read_records(entry->second);
+  if (records.get_code() == ErrorCode::kCorruption && entry->second.is_synced) {
+    report_damage(context_, records.get_status());
+    discard_lost_piece(entry->first);
+  } else if (!records.is_ok()) {
     report_error(records.get_status());
   }
   context_.transport.send(
@@ -413,8 +395,12 @@ void WitnessStore::add_piece(WitnessPieceId id, const Location& location) {
   }
   FileUse& use = file_uses_.at(location.file);
   ++use.piece_count;
-  const std::uint64_t end_offset =
-      round_up_to_block(location.piece.records_offset + kChunkHeaderSize + header.record_bytes);
+  record_file_end(use, location.piece);
+}
+
+void WitnessStore::record_file_end(FileUse& use, const LocatedWitnessPiece& last_piece) {
+  const std::uint64_t end_offset = round_up_to_block(last_piece.records_offset + kChunkHeaderSize +
+                                                     last_piece.header.record_bytes);
   file_bytes_ += end_offset - std::exchange(use.byte_count, end_offset);
 }
 
@@ -447,7 +433,11 @@ void WitnessStore::release_file_if_unused(FileNumber number) {
   std::erase_if(open_files_, [&](const auto& entry) { return entry.second == number; });
   const auto entry = file_uses_.extract(number);
   file_bytes_ -= entry.mapped().byte_count;
-  unused_names_.push_back(entry.mapped().name);
+  if (pending_imports_.contains(number)) {
+    finish_import(number);
+  } else {
+    unused_names_.push_back(entry.mapped().name);
+  }
 }
 
 void WitnessStore::report_error(const Status& status) {

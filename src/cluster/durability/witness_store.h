@@ -5,12 +5,15 @@
 
 #include "cluster/durability/witness_file.h"
 #include "cluster/durability/witness_space.h"
+#include "cluster/replication/tail_mirror.h"
 #include "protocol/actor.h"
 
 namespace tessdb {
 
 // The actor of kWitnessStoreActor. It stores the pieces of witness logs, enforces the size limits
 // of each group's log and of all files, and gives the workers the pieces of earlier processes.
+// witness_store_import.cpp moves their mirrors to disk, and witness_store_scrub.cpp checks the
+// files.
 class WitnessStore final : public Actor {
  public:
   // `files` must outlive the store.
@@ -35,6 +38,13 @@ class WitnessStore final : public Actor {
   struct Location {
     FileNumber file = 0;
     LocatedWitnessPiece piece;
+    bool is_synced = true;
+  };
+  // A TailMirror of an earlier process, which stands in for a file until that is written. The
+  // `records_offset` of a Location is then an index of `pieces`.
+  struct PendingImport {
+    std::string mirror_name;
+    std::vector<MirroredPiece> pieces;
   };
   struct FileUse {
     std::string name;
@@ -52,9 +62,20 @@ class WitnessStore final : public Actor {
   };
 
   [[nodiscard]] std::string make_file_name(FileNumber number) const;
-  // Moves the TailMirrors of crashed processes into witness files.
-  void import_tail_mirrors();
-  Status import_tail_mirror(const std::string& mirror_name, const std::string& file_name);
+  Status do_file_work();
+  // Adds the pieces in the TailMirrors of crashed processes, as pending imports.
+  void load_tail_mirrors();
+  Status write_pending_imports();
+  Result<std::vector<LocatedWitnessPiece>> write_import(const PendingImport& pending,
+                                                        const std::string& file_name);
+  void finish_import(FileNumber number);
+  Result<std::string> read_records(const Location& location);
+  // Returns the time of the next call.
+  TimePoint scrub_files(TimePoint now);
+  void discard_missing_files();
+  // Returns the time of the next call.
+  TimePoint verify_next_piece(TimePoint now);
+  void discard_lost_piece(PieceKey key);
   Status read_next_earlier_file();
   Status publish_earlier_logs();
   Status remove_unused_files();
@@ -77,6 +98,7 @@ class WitnessStore final : public Actor {
   void evict_oldest_pieces();
   void read_piece(const ReadWitnessPiece& request, Endpoint worker);
   void add_piece(WitnessPieceId id, const Location& location);
+  void record_file_end(FileUse& use, const LocatedWitnessPiece& last_piece);
   void discard_piece(PieceKey key);
   void close_file(FileOwner owner);
   void release_file_if_unused(FileNumber number);
@@ -109,13 +131,21 @@ class WitnessStore final : public Actor {
 
   std::optional<std::vector<std::string>> unread_names_;  // Absent until the directory is listed.
   WitnessPieceId last_earlier_piece_ = kMaxWorkerPieceId;
-  bool has_imported_mirrors_ = false;
+  bool has_loaded_mirrors_ = false;
+  std::map<FileNumber, PendingImport> pending_imports_;
   bool has_published_earlier_logs_ = false;
   std::vector<std::string> unused_names_;
   TimePoint retry_time_ = TimePoint::min();
   bool has_failed_ = false;
   std::uint64_t file_bytes_ = 0;
   Metric& file_bytes_gauge_;
+
+  TimePoint listing_time_ = TimePoint::min();
+  TimePoint verification_time_ = TimePoint::min();
+  // A round verifies the pieces of the files up to `last_verified_file_`, in the order of their
+  // keys.
+  std::optional<PieceKey> verified_key_;
+  FileNumber last_verified_file_ = 0;
 };
 
 }  // namespace tessdb

@@ -6,7 +6,6 @@
 
 #include "cluster/durability/epoch_messages.h"
 #include "cluster/membership/quorum.h"
-#include "cluster/membership/vote_mirror.h"
 
 namespace tessdb {
 namespace {
@@ -31,6 +30,9 @@ void Acceptor::handle_message(const Message& message, TimePoint now) {
 }
 
 TimePoint Acceptor::poll(TimePoint now) {
+  if (is_loaded_) {
+    vote_mirror_.repair_file(state_, now);
+  }
   if (is_store_busy_ || (is_loaded_ && !is_dirty_)) {
     return kNever;
   }
@@ -68,7 +70,7 @@ void Acceptor::record_chosen(Proposal chosen) {
 
 void Acceptor::record_change() {
   is_dirty_ = true;
-  write_vote_mirror(context_, state_);
+  vote_mirror_.write_state(state_);
 }
 
 void Acceptor::stop_voting() {
@@ -218,7 +220,7 @@ void Acceptor::record_promise(Ballot ballot, TimePoint now) {
   }
   if (std::exchange(state_.promised, ballot) != ballot) {
     is_dirty_ |= ballot.is_recovery;
-    write_vote_mirror(context_, state_);
+    vote_mirror_.write_state(state_);
   }
 }
 

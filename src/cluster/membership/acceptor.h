@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/membership/messages.h"
+#include "cluster/membership/vote_mirror.h"
 #include "protocol/actor.h"
 
 namespace tessdb {
@@ -55,7 +56,8 @@ class Acceptor {
 
  private:
   [[nodiscard]] bool has_stopped(Incarnation incarnation) const {
-    return state_.stopped_incarnation == incarnation || state_.exit_record.covers(incarnation);
+    return state_.stopped_incarnation == incarnation || state_.exit_record.covers(incarnation) ||
+           std::ranges::count(state_.mirrored_incarnations, incarnation) > 0;
   }
   void handle_loaded(VoterStateLoaded& loaded, TimePoint now);
   void handle_saved(const Status& status, TimePoint now);
@@ -72,6 +74,7 @@ class Acceptor {
 
   ActorContext context_;
   VoterState state_;
+  VoteMirror vote_mirror_{context_};
   bool is_loaded_ = false;
   bool is_ready_ = false;
   bool is_dirty_ = false;

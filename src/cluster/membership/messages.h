@@ -178,6 +178,8 @@ struct VoterState {
   Epoch watermark;                  // Only on the arbitrator: see WatermarkConfirmation.
   Incarnation stopped_incarnation;  // The last process that a cluster stop ended. It votes no more.
   ExitRecord exit_record;           // Of the last orderly exit, until a view lists a later process.
+  // Only on the arbitrator: the processes of `incarnations` whose mirrors had all of their votes.
+  std::vector<Incarnation> mirrored_incarnations;
 };
 
 struct LoadVoterState {

@@ -10,41 +10,49 @@ namespace {
 
 constexpr std::string_view kVoteSuffix = "votes";
 
-Status replace_file(FileSystem& files, const std::string& name, ByteView contents) {
-  const std::string partial_name = name + ".partial";
-  TESSDB_ASSIGN_OR_RETURN(file, files.open_file(partial_name, {.create = true}));
-  TESSDB_RETURN_IF_ERROR(file->write_at(0, contents));
-  return files.rename_file(partial_name, name);
+Result<VoterRecord> read_vote_mirror(FileSystem& files, Incarnation writer) {
+  TESSDB_ASSIGN_OR_RETURN(contents,
+                          read_mirror_file(files, format_mirror_name(writer, kVoteSuffix)));
+  return decode_voter_file(contents, refuse_format_upgrade);
 }
 
-Result<VoterRecord> read_vote_mirror(FileSystem& files, Incarnation writer) {
-  TESSDB_ASSIGN_OR_RETURN(file, files.open_file(format_mirror_name(writer, kVoteSuffix), {}));
-  TESSDB_ASSIGN_OR_RETURN(size, file->get_size());
-  std::string contents(std::min<std::uint64_t>(size, kMaxNodePayloadSize), '\0');
-  TESSDB_RETURN_IF_ERROR(file->read_at(0, contents).get_status());
-  return decode_voter_file(contents, refuse_format_upgrade);
+// A node of a group without partitions has only witness logs.
+std::size_t count_logs(const ExitRecord& record) {
+  return record.ends.replicas.size() + record.ends.witnesses.size();
 }
 
 }  // namespace
 
-void write_vote_mirror(const ActorContext& context, const VoterState& state) {
-  if (context.shared_memory == nullptr || context.config.durability.max_mirror_bytes == 0) {
+void VoteMirror::write_state(const VoterState& state) {
+  if (!is_enabled()) {
     return;
   }
-  const std::string name = format_mirror_name(context.incarnation, kVoteSuffix);
-  const Status status =
-      replace_file(*context.shared_memory, name, encode_voter_file({0, context.self.node, state}));
-  if (status.is_ok()) {
-    return;
+  FileSystem& files = *context_.shared_memory;
+  const std::string name = format_mirror_name(context_.incarnation, kVoteSuffix);
+  const std::string contents = encode_voter_file({0, context_.self.node, state});
+  Status status = replace_mirror_file(files, name, contents);
+  if (!status.is_ok() && has_file_) {
+    // A successor would trust the outdated file.
+    if (const Status removal = files.remove_file(name);
+        !removal.is_ok() && removal.get_code() != ErrorCode::kNotFound) {
+      return context_.process.request_exit(removal);
+    }
+    status = replace_mirror_file(files, name, contents);  // It may fit in the freed space.
   }
-  const Status removal = context.shared_memory->remove_file(name);
-  if (removal.is_ok()) {
+  has_file_ = status.is_ok();
+  if (health_.set_complete(has_file_) && !has_file_) {
     spdlog::warn(
         "a crash of all processes of the group could lose commits that are not durable, "
         "because the voter state does not fit in shared memory: {}",
         status);
-  } else if (removal.get_code() != ErrorCode::kNotFound) {
-    context.process.request_exit(removal);
+  }
+}
+
+void VoteMirror::repair_file(const VoterState& state, TimePoint now) {
+  if (is_enabled() && health_.start_check(now) &&
+      (!has_file_ || is_mirror_file_lost(*context_.shared_memory,
+                                         format_mirror_name(context_.incarnation, kVoteSuffix)))) {
+    write_state(state);
   }
 }
 
@@ -63,28 +71,35 @@ VoterState recover_mirrored_state(const ActorContext& context, VoterState saved)
   if (context.self.node == kArbitratorId) {
     // Its votes are complete, but its logs may not be, so it counts as after a cluster stop.
     state.watermark = std::max(state.watermark, saved.watermark);
-    if (state.stopped_incarnation != view.arbitrator.incarnation) {
-      state.stopped_incarnation = writer;
-    }
+    // A view that this state lacks may list any of them.
+    std::erase_if(state.mirrored_incarnations, [&](Incarnation incarnation) {
+      return std::ranges::count(state.incarnations, incarnation) == 0;
+    });
+    state.mirrored_incarnations.push_back(writer);
     return state;
   }
   ExitRecord& record = state.exit_record;
   if (state.stopped_incarnation == writer || record.covers(writer)) {
-    return state;  // The crash has interrupted an exit.
-  }
-  if (record.incarnations.empty()) {
-    record = read_mirrored_ends(*context.shared_memory, writer, view.get_generation());
-    // A node of a group without partitions has only witness logs.
-    const std::size_t log_count = record.ends.replicas.size() + record.ends.witnesses.size();
-    spdlog::info("the last process has crashed; shared memory has the ends of {} of its logs",
-                 log_count);
-    return log_count == 0 ? saved : state;
+    // An exit that succeeds removes the mirror, so this one has failed or was interrupted.
+    record.ends.is_mirrored = true;
+    return state;
   }
   // While the view lists a predecessor, its successor acknowledges nothing.
   if (const Member* listed = find_member(view, context.self.node);
       listed != nullptr && record.covers(listed->incarnation)) {
     record.incarnations.push_back(writer);
+    return state;
   }
+  // A learner still has its predecessors' record, although a view may have admitted it.
+  ExitRecord mirrored = read_mirrored_ends(*context.shared_memory, writer, view.get_generation());
+  spdlog::info("the last process has crashed; shared memory has the ends of {} of its logs",
+               count_logs(mirrored));
+  if (count_logs(mirrored) == 0) {
+    return record.incarnations.empty() ? saved : state;
+  }
+  mirrored.incarnations.insert(mirrored.incarnations.begin(), record.incarnations.begin(),
+                               record.incarnations.end());
+  record = std::move(mirrored);
   return state;
 }
 

@@ -1,8 +1,6 @@
 #include "cluster/node/process_exit.h"
 
-#include "cluster/replication/idle_marker.h"
-#include "cluster/replication/mirror_files.h"
-#include "cluster/replication/tail_mirror.h"
+#include "cluster/replication/inherited_mirrors.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -15,7 +13,7 @@ void ProcessExit::start_exit(bool is_cluster_stop, TimePoint now) {
   is_cluster_stop_ = is_cluster_stop;
   if (membership_.is_ready()) {
     close_logs();
-  } else if (list_inherited_mirrors().empty()) {
+  } else if (list_inherited_mirrors(context_.shared_memory, context_.incarnation).empty()) {
     request_exit({});  // Such a process has neither answered nor acknowledged anything.
   }
 }
@@ -31,36 +29,13 @@ void ProcessExit::close_logs() {
   }
 }
 
-std::vector<std::string> ProcessExit::list_inherited_mirrors() const {
-  if (context_.shared_memory == nullptr) {
-    return {};
-  }
-  Result<std::vector<std::string>> listed = context_.shared_memory->list_files();
-  std::vector<std::string> names = listed.is_ok() ? *std::move(listed) : std::vector<std::string>();
-  std::erase_if(names, [&](const std::string& name) {
-    return is_mirror_of(name, context_.incarnation) || is_idle_marker(name) ||
-           name.starts_with(format_mirror_name(context_.incarnation, ""));
-  });
-  return names;
-}
-
-// The arbitrator removes each mirror of a witness log once it has copied it to its disk.
-bool ProcessExit::has_unsaved_mirror() const {
-  const std::vector<std::string> names = list_inherited_mirrors();
-  if (context_.self.node != kArbitratorId) {
-    return is_restoring_ && membership_.get_exit_record().ends.is_mirrored && !names.empty();
-  }
-  return is_restoring_ && std::ranges::any_of(names, [](const std::string& name) {
-           return !name.starts_with(kMirrorFilePrefix);
-         });
-}
-
 bool ProcessExit::handle_message(const Message& message) {
   return dispatch_message<LogsClosed>(
              message, [&](LogsClosed& closed) { add_log_ends(std::move(closed)); }) ||
          dispatch_message<LogsSaved>(message, [&](const LogsSaved& saved) {
            ++saved_worker_count_;
            has_failed_write_ |= !saved.is_ok;
+           has_unsaved_mirror_ |= saved.has_unsaved_mirror;
          });
 }
 
@@ -71,7 +46,6 @@ void ProcessExit::add_log_ends(LogsClosed closed) {
   ends_.witnesses.merge(closed.ends.witnesses);
   ends_.views.merge(closed.ends.views);
   lacks_inherited_log_ |= closed.lacks_inherited_log;
-  is_restoring_ |= closed.is_restoring;
   if (++closed_worker_count_ == context_.get_worker_count()) {
     membership_.record_exit(make_exit_record());
   }
@@ -117,11 +91,8 @@ TimePoint ProcessExit::poll(TimePoint now) {
   if (!is_finished && now < get_deadline()) {
     return get_deadline();
   }
-  if (is_finished && has_unsaved_mirror()) {
-    request_exit(Status(ErrorCode::kIoError,
-                        "the last records of the crashed predecessor are still only in shared "
-                        "memory, so this exit counts as a crash; start the process again before "
-                        "its host restarts"));
+  if (is_finished && has_unsaved_mirror_) {
+    request_exit(make_unsaved_mirror_error());
     return kNever;
   }
   request_exit(is_finished && !has_failed_write_
@@ -136,9 +107,8 @@ TimePoint ProcessExit::poll(TimePoint now) {
 
 void ProcessExit::request_exit(Status status) {
   is_requested_ = true;
-  if (status.is_ok() && context_.shared_memory != nullptr) {
-    remove_mirror_files(*context_.shared_memory,
-                        [&](Incarnation writer) { return writer == context_.incarnation; });
+  if (status.is_ok()) {
+    remove_saved_mirrors(context_.shared_memory, context_.incarnation);
   }
   context_.process.request_exit(std::move(status));
 }

@@ -31,10 +31,6 @@ class ProcessExit {
 
  private:
   void close_logs();
-  // Returns the names of the files that crashed processes have left in shared memory.
-  [[nodiscard]] std::vector<std::string> list_inherited_mirrors() const;
-  // Returns true if those files may have acknowledged records that the disk lacks.
-  [[nodiscard]] bool has_unsaved_mirror() const;
   void add_log_ends(LogsClosed closed);
   [[nodiscard]] ExitRecord make_exit_record() const;
   [[nodiscard]] TimePoint get_deadline() const;
@@ -47,12 +43,12 @@ class ProcessExit {
   bool is_cluster_stop_ = false;
   bool has_closed_logs_ = false;  // That waits for the voter state, which may name a mirror.
   bool is_requested_ = false;
-  bool is_restoring_ = false;  // See LogsClosed.
   LogEnds ends_;
   bool lacks_inherited_log_ = false;
   std::uint32_t closed_worker_count_ = 0;
   std::uint32_t saved_worker_count_ = 0;
   bool has_failed_write_ = false;
+  bool has_unsaved_mirror_ = false;  // See LogsSaved.
 };
 
 }  // namespace tessdb

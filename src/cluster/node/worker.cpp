@@ -13,8 +13,9 @@ Worker::Worker(const ActorContext& context)
       replication_(context, transactions_, [this](NodeId node, Duration delay, TimePoint now) {
         monitor_.record_ack_delay(node, delay, now);
       }) {
-  transactions_.set_log_checks([this] { return replication_.has_log_backlog(); },
-                               [this] { return replication_.is_log_full(); });
+  transactions_.set_log_checks(
+      [this] { return replication_.has_log_backlog() || mirror_.is_full(); },
+      [this] { return replication_.is_log_full(); });
   transactions_.set_release_condition(guard_condition_);
   transactions_.set_view_dependencies(replication_.get_view_dependencies());
 }
@@ -85,8 +86,14 @@ void Worker::handle_epoch_update(const Message& message, const EpochUpdate& upda
   const Status memory_status =
       update.write_refusal.is_ok() ? replication_.check_log_memory() : Status();
   const Status disk_status = durability_.check_log_backlog(update);
-  transactions_.set_backlog_refusal(memory_status.is_ok() ? disk_status : memory_status);
+  log_refusal_ = memory_status.is_ok() ? disk_status : memory_status;
+  update_backlog_refusal();
   transactions_.handle_message(message, now);
+}
+
+void Worker::update_backlog_refusal() {
+  transactions_.set_backlog_refusal(
+      log_refusal_.is_ok() ? replication_.get_mirror_throttle().get_refusal() : log_refusal_);
 }
 
 void Worker::install_topology(const Topology& topology, TimePoint now) {
@@ -125,6 +132,13 @@ TimePoint Worker::poll(TimePoint now) {
   const TimePoint deadline = poll_components(now);
   if (mirror_.is_active()) {
     replication_.update_mirror(mirror_);
+  }
+  MirrorThrottle& throttle = replication_.get_mirror_throttle();
+  if ((mirror_.is_full() || !throttle.is_idle()) && !replication_.is_closed()) [[unlikely]] {
+    if (throttle.update_logs(
+            mirror_.is_full() ? mirror_.list_full_logs() : std::vector<PartitionId>(), now)) {
+      update_backlog_refusal();
+    }
   }
   return deadline;
 }

@@ -47,13 +47,15 @@ class Worker final : public Actor {
 
   // Adds this worker's own reason to refuse writes to those of the control thread.
   void handle_epoch_update(const Message& message, const EpochUpdate& update, TimePoint now);
-  // Adds and removes replicas. The transaction service has the view, and replication gets it next.
+  void update_backlog_refusal();
   TimePoint poll_components(TimePoint now);
+  // Adds and removes replicas. The transaction service has the view, and replication gets it next.
   void install_topology(const Topology& topology, TimePoint now);
 
   ActorContext context_;
   ReplicaMirror mirror_{context_};
   std::vector<PartitionId> partitions_;  // Those that the worker stores, in ascending order.
+  Status log_refusal_;                   // Of the last EpochUpdate.
   MalformedMessageLog malformed_messages_;
   // Later members refer to earlier ones.
   TransactionService transactions_;

@@ -27,7 +27,7 @@ struct LogEnds {
   // A witness that has acknowledged nothing has no entry.
   std::map<PartitionId, LogPosition> witnesses;
   std::set<ViewNumber> views;  // Those on which the logs may depend. See ViewDependencies.
-  bool is_mirrored = false;    // They come from the mirror of a crashed process.
+  bool is_mirrored = false;    // Their writer has crashed, or its exit has failed.
 };
 
 // States that logs which reach `ends` have every record that `incarnations` have acknowledged. It
@@ -65,12 +65,12 @@ struct LogsClosed {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 7);
   LogEnds ends;
   bool lacks_inherited_log = false;  // See WorkerReport.
-  bool is_restoring = false;         // The worker has not loaded all logs of its predecessor.
 };
 
 struct LogsSaved {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 8);
   bool is_ok = false;
+  bool has_unsaved_mirror = false;  // Records of a predecessor are still only in shared memory.
 };
 
 inline bool is_from_disk_actor(const Message& message) {

@@ -9,7 +9,8 @@ namespace tessdb {
 // its knowledge. The file then proves to its successor that it has acknowledged nothing.
 //
 // A view can also admit a restarted arbitrator without its knowledge. Until its admission, a worker
-// therefore keeps an empty file, the admission marker, whose name has the process that it replaces.
+// therefore keeps another file, the admission marker. Its name has the process that it replaces,
+// and its content the term in which that process holds the log of each group, if it does.
 class IdleMarker {
  public:
   explicit IdleMarker(const ReplicationContext& context) : context_(context) {}
@@ -21,31 +22,42 @@ class IdleMarker {
   void remove_held_groups() { update_file(/*should_remove_held_groups=*/true); }
   // Call it when the generation ends with a cluster stop.
   void remove_file();
-  // Returns true if the view's arbitrator, an earlier process, has acknowledged no record of this
+  // Writes missing files again. Returns the time of the next call. Precondition: the context has
+  // shared memory and a view.
+  TimePoint poll(TimePoint now);
+  // Returns the coverages of which each proves that a log of `group_id` has all that the view's
+  // arbitrator, an earlier process, must hold. The first names that process. If it never learned of
+  // its admission, the next names the one that it has replaced, and so on. Term{} needs no log.
+  [[nodiscard]] std::vector<AckCoverage> list_sufficient_coverages(GroupId group_id) const;
+  // Returns true if `process`, which one of those names, has acknowledged no record of this
   // worker's partitions in any witness set of `group_id`.
-  [[nodiscard]] bool was_predecessor_idle(GroupId group_id) const;
-  // Returns true if the view's arbitrator, an earlier process, was to replace `replaced`, and this
-  // worker's predecessor never learned of that admission. So it has acknowledged nothing.
-  [[nodiscard]] bool has_predecessor_missed_admission(Incarnation replaced) const;
+  [[nodiscard]] bool was_process_idle(Incarnation process, GroupId group_id) const;
 
  private:
-  [[nodiscard]] std::string format_admission_marker_name(Incarnation incarnation,
-                                                         Incarnation replaced) const;
+  [[nodiscard]] std::string format_admission_marker_prefix(Incarnation incarnation) const;
+  // Returns what the admission marker of `process` requires of the process that it has replaced.
+  [[nodiscard]] std::optional<AckCoverage> read_admission_marker(Incarnation process,
+                                                                 GroupId group_id) const;
   void update_admission_marker();
   void remove_admission_marker();
   [[nodiscard]] std::string format_name(Incarnation incarnation) const;
   void update_file(bool should_remove_held_groups);
-  Status replace_file();
+  void write_file();
+  // Removes the previous file after an error.
+  void replace_marker(const std::string& name, ByteView contents);
+  void remove_marker(const std::string& name);
   void remove_earlier_files();
 
   const ReplicationContext& context_;
+  MirrorHealth health_{context_.actor.metrics};
   // The file's content, by group: the view since which it is idle, or nothing for a log holder.
+  // Empty without that file.
   std::vector<std::optional<ViewNumber>> first_idle_views_;
   std::string admission_marker_name_;  // Empty without that file.
-  bool has_file_ = false;
   bool is_admitted_ = false;
 };
 
 bool is_idle_marker(const std::string& name);
+bool is_idle_marker_of(const std::string& name, Incarnation incarnation);
 
 }  // namespace tessdb

@@ -7,6 +7,7 @@ void InheritedLogs::take_tail(StoredWitnessLog& stored) {
   if (end && stored.tail && stored.tail->header.last == end->tail) {
     tails_[stored.partition] = {
         stored.tail->id,
+        stored.tail->header.view,
         {stored.tail->header.base, std::exchange(stored.tail_records, {}), end->tail.lsn}};
     stored.tail.reset();
   }
@@ -26,6 +27,13 @@ void InheritedLogs::discard_obsolete_tails() {
 bool InheritedLogs::is_predecessor_listed() const {
   const Member* listed = find_member(view_, actor_.self.node);
   return listed != nullptr && record_.covers(listed->incarnation);
+}
+
+bool InheritedLogs::has_records_in_shared_memory() const {
+  return actor_.shared_memory != nullptr &&
+         std::ranges::any_of(record_.incarnations, [&](Incarnation writer) {
+           return has_mirrored_records(*actor_.shared_memory, writer);
+         });
 }
 
 // A process that has not seen a generation is listed in it only as one of its initial replicas.
@@ -62,6 +70,15 @@ std::vector<LogPiece> InheritedLogs::list_tails(PartitionId partition) const {
   return pieces;
 }
 
+std::optional<LogPiece> InheritedLogs::find_unsaved_tail(PartitionId partition) const {
+  std::vector<LogPiece> pieces = list_tails(partition);
+  const auto longest = std::ranges::min_element(pieces, {}, &LogPiece::base);
+  const bool is_saved = longest == pieces.begin() && tails_.contains(partition);
+  return pieces.empty() || is_saved || longest->records.empty()
+             ? std::nullopt
+             : std::optional(std::move(*longest));
+}
+
 LogPosition InheritedLogs::get_witness_end(PartitionId partition) const {
   const LogEnds& ends = record_.ends;
   const auto entry = ends.witnesses.find(partition);
@@ -84,18 +101,20 @@ std::optional<MirroredTail> InheritedLogs::find_witness_tail(PartitionId partiti
   return std::nullopt;
 }
 
-WriteWitnessPiece make_replica_tail_request(const View& view, PartitionId partition,
-                                            Incarnation writer, const LogPiece& tail,
-                                            LogPosition last) {
-  return {.header = {.cluster_id = view.cluster_id,
-                     .partition = partition,
-                     .group = view.topology.get_group(partition),
-                     .view = view.number,
-                     .generation = view.get_generation(),
-                     .base = tail.base,
-                     .last = last,
-                     .coverage = AckCoverage{writer, kLastTerm}},
-          .records = {tail.records}};
+WriteWitnessPiece InheritedLogs::make_tail_request(PartitionId partition, const LogPiece& tail,
+                                                   LogPosition last) const {
+  const auto inherited = tails_.find(partition);
+  return {
+      .header = {.cluster_id = view_.cluster_id,
+                 .partition = partition,
+                 .group = view_.topology.get_group(partition),
+                 .view = inherited == tails_.end() ? view_.number
+                                                   : std::max(view_.number, inherited->second.view),
+                 .generation = view_.get_generation(),
+                 .base = tail.base,
+                 .last = last,
+                 .coverage = AckCoverage{actor_.incarnation, kLastTerm}},
+      .records = {tail.records}};
 }
 
 }  // namespace tessdb

@@ -133,6 +133,33 @@ bool LogArchive::take_preceding_pieces(LogArchive& other) {
   return true;
 }
 
+void LogArchive::split_at_lost_piece(WitnessPieceId id, LogArchive& older) {
+  if (std::ranges::count(increments_.ids, id) > 0) {
+    increments_.has_failed = true;  // The next piece has its records.
+    increments_.synced_end = end_;
+  }
+  const auto lost = std::ranges::find(pieces_, id, &Piece::id);
+  if (lost == pieces_.end()) {
+    return;
+  }
+  older.reset(lost->contents.base);
+  auto first_moved = lost;
+  for (; first_moved != pieces_.begin() && std::prev(first_moved)->contents.records.empty();) {
+    older.pieces_.push_front(*--first_moved);
+    older.total_bytes_ += first_moved->size;
+  }
+  older.has_dropped_piece_ = std::exchange(has_dropped_piece_, false);
+  total_bytes_ -= older.total_bytes_;
+  const std::size_t removed_count = first_moved - pieces_.begin() + 1;
+  pieces_.erase(first_moved, lost);
+  remove_oldest_pieces(removed_count);
+  for (auto read = pending_reads_.begin(); read != pending_reads_.end();) {
+    if (const auto current = read++; older.contains(current->second.lsn)) {
+      older.pending_reads_.insert(pending_reads_.extract(current));
+    }
+  }
+}
+
 std::optional<LogPosition> LogArchive::find_piece_end(Lsn lsn) const {
   const auto next = std::ranges::partition_point(
       pieces_, [&](const Piece& piece) { return piece.last.lsn <= lsn; });
@@ -219,8 +246,8 @@ void LogArchive::handle_written_increment(const WitnessPieceWritten& written, Ti
   writing_increment_.reset();
   stall_time_ = written.is_ok ? kNever : now;
   if (!increments_.ids.empty()) {  // Otherwise a piece has replaced it.
-    increments_.has_failed = !written.is_ok;
-    increments_.synced_end = written.is_ok ? increments_.end : increments_.synced_end;
+    increments_.has_failed |= !written.is_ok;
+    increments_.synced_end = increments_.has_failed ? increments_.synced_end : increments_.end;
   }
 }
 

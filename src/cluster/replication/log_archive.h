@@ -53,6 +53,9 @@ class LogArchive {
   void prepend_stored_piece(const StoredWitnessPiece& stored);
   // Takes the pieces of `other` up to the one that ends at get_base(). Returns false without one.
   bool take_preceding_pieces(LogArchive& other);
+  // If the archive has the synced piece or increment `id`, it stops relying on it. The synced
+  // pieces before a piece move to `older`, which must be empty.
+  void split_at_lost_piece(WitnessPieceId id, LogArchive& older);
   // Returns the end of the last piece that ends at or before `lsn`.
   [[nodiscard]] std::optional<LogPosition> find_piece_end(Lsn lsn) const;
 

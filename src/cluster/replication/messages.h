@@ -191,6 +191,14 @@ struct WitnessedEpochUpdate {
   Epoch epoch;
 };
 
+// Backup or witness to primary, from version 6 on: writes must wait, or need no longer wait, for
+// room in the sender's mirror. See MirrorThrottle.
+struct MirrorPressure {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 42);
+  PartitionId partition;
+  bool is_full = false;
+};
+
 // Has no effect. Sending it reveals a connection that the receiver has closed.
 struct LinkProbe {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 10);

@@ -3,7 +3,6 @@
 #include <charconv>
 
 #include "common/errors.h"
-#include "protocol/version.h"
 
 namespace tessdb {
 namespace {
@@ -77,15 +76,10 @@ class MirrorReader {
   std::uint64_t file_bytes_ = 0;
 };
 
-std::vector<std::string> list_names(FileSystem& shared_memory) {
-  Result<std::vector<std::string>> names = shared_memory.list_files();
-  return names.is_ok() ? *std::move(names) : std::vector<std::string>();
-}
-
 std::vector<MirrorReader> open_worker_files(FileSystem& shared_memory, Incarnation writer) {
   const std::string prefix = format_mirror_name(writer, "");
   std::vector<MirrorReader> readers;
-  for (const std::string& name : list_names(shared_memory)) {
+  for (const std::string& name : list_mirror_names(shared_memory)) {
     if (auto reader =
             name.starts_with(prefix) ? MirrorReader::open(shared_memory, name) : std::nullopt) {
       readers.push_back(*std::move(reader));
@@ -107,7 +101,7 @@ bool are_records_consecutive(ByteView records, LogPosition base, LogPosition tai
 }  // namespace
 
 std::uint64_t MirrorLayout::get_current_version() {
-  return (std::uint64_t{get_supported_versions().max.value} << 32) + get_replica_offset(1);
+  return (std::uint64_t{kMirrorFormatVersion} << 32) + get_replica_offset(1);
 }
 
 std::string format_mirror_name(Incarnation writer, std::string_view suffix) {
@@ -116,7 +110,7 @@ std::string format_mirror_name(Incarnation writer, std::string_view suffix) {
 
 void remove_mirror_files(FileSystem& shared_memory,
                          const std::function<bool(Incarnation)>& is_obsolete) {
-  for (const std::string& name : list_names(shared_memory)) {
+  for (const std::string& name : list_mirror_names(shared_memory)) {
     if (name.starts_with(kMirrorFilePrefix)) {
       Incarnation writer;
       std::from_chars(name.data() + kMirrorFilePrefix.size(), name.data() + name.size(),
@@ -153,6 +147,17 @@ ExitRecord read_mirrored_ends(FileSystem& shared_memory, Incarnation writer,
     }
   }
   return record;
+}
+
+bool has_mirrored_records(FileSystem& shared_memory, Incarnation writer) {
+  for (MirrorReader& reader : open_worker_files(shared_memory, writer)) {
+    for (PartitionId partition; partition.value < reader.get_partition_count(); ++partition.value) {
+      if (reader.read_replica(partition).byte_count > 0) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 std::optional<MirroredTail> read_mirrored_tail(FileSystem& shared_memory, Incarnation writer,

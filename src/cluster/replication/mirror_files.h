@@ -5,8 +5,8 @@
 //
 // Each worker has one file: a MirrorLayout, a slot with its MirroredWorker, a slot with the
 // MirroredLog of each partition of the cluster, and blocks. A block has the index of its
-// successor and a part of one partition's records. Only the same build of a release reads the
-// files, so they hold these structures as they are in memory.
+// successor and a part of one partition's records. The files never leave the host, so they hold
+// these structures as they are in memory. A change of them needs a new kMirrorFormatVersion.
 
 #include <array>
 #include <atomic>
@@ -14,7 +14,7 @@
 
 #include "cluster/replication/exit_record.h"
 #include "cluster/replication/log_buffer.h"
-#include "common/file_system.h"
+#include "cluster/replication/mirror_health.h"
 
 namespace tessdb {
 
@@ -72,7 +72,7 @@ struct MirrorLayout {
   using BlockIndex = std::uint32_t;
   static constexpr std::size_t kBlockHeaderBytes = 64;
 
-  // Returns the value that identifies this build's structures.
+  // Returns the value that identifies these structures.
   static std::uint64_t get_current_version();
 
   [[nodiscard]] static constexpr std::size_t get_worker_offset() { return sizeof(MirrorLayout); }
@@ -100,6 +100,9 @@ struct MirroredTail {
 // no ends if the file of any worker is missing, malformed or not of `generation`.
 ExitRecord read_mirrored_ends(FileSystem& shared_memory, Incarnation writer,
                               std::uint32_t generation);
+
+// Returns true if the files of `writer` have any record.
+bool has_mirrored_records(FileSystem& shared_memory, Incarnation writer);
 
 // Returns the last records of `writer`'s log of `partition`, if they are whole and end at
 // `tail`.

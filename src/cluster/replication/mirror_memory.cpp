@@ -15,10 +15,10 @@ Result<MirrorMemory> MirrorMemory::create(FileSystem& shared_memory, const std::
                                           std::uint32_t partition_count, std::size_t max_bytes) {
   const auto block_bytes = static_cast<std::uint32_t>(
       std::clamp<std::size_t>(std::bit_floor(max_bytes / 2048), 256, 32 * kKiB));
+  std::ignore = shared_memory.remove_file(name);
   TESSDB_ASSIGN_OR_RETURN(file, shared_memory.open_file(name, {.create = true}));
   MirrorMemory memory(std::move(file),
-                      {MirrorLayout::get_current_version(), partition_count, block_bytes},
-                      max_bytes / block_bytes);
+                      {MirrorLayout::get_current_version(), partition_count, block_bytes});
   TESSDB_RETURN_IF_ERROR(memory.resize_file(0));
   memory.get_object<MirrorLayout>(0) = memory.layout_;
   return memory;
@@ -31,19 +31,20 @@ Status MirrorMemory::resize_file(std::size_t block_count) {
   return {};
 }
 
-Result<MirrorMemory::BlockIndex> MirrorMemory::allocate_block(bool can_grow) {
+Result<MirrorMemory::BlockIndex> MirrorMemory::allocate_block(std::size_t max_bytes) {
   const auto* found =
       is_used_.empty()
           ? nullptr
           : static_cast<const std::uint8_t*>(std::memchr(is_used_.data(), 0, is_used_.size()));
   const std::size_t index = found == nullptr ? is_used_.size() : found - is_used_.data();
   if (index == is_used_.size()) {
-    if (!can_grow || index >= max_block_count_) {
+    const std::size_t max_block_count = max_bytes / layout_.block_bytes;
+    if (index >= max_block_count) {
       return make_error(ErrorCode::kOverloaded,
                         "the worker's {} bytes are in use (durability.max_mirror_bytes)",
                         index * layout_.block_bytes);
     }
-    TESSDB_RETURN_IF_ERROR(resize_file(std::min(index + kGrowthBlockCount, max_block_count_)));
+    TESSDB_RETURN_IF_ERROR(resize_file(std::min(index + kGrowthBlockCount, max_block_count)));
   }
   is_used_[index] = 1;
   peak_block_count_ = std::max(peak_block_count_, index + 1);

@@ -9,7 +9,7 @@ class MirrorMemory {
  public:
   using BlockIndex = MirrorLayout::BlockIndex;
 
-  // The blocks take at most `max_bytes`. Precondition: the file does not exist.
+  // Replaces any file of that name. `max_bytes` determines the size of the blocks.
   static Result<MirrorMemory> create(FileSystem& shared_memory, const std::string& name,
                                      std::uint32_t partition_count, std::size_t max_bytes);
 
@@ -27,8 +27,8 @@ class MirrorMemory {
     return memory_.data() + layout_.get_block_offset(block) + MirrorLayout::kBlockHeaderBytes;
   }
 
-  // Returns the free block with the lowest index. Without `can_grow`, the file keeps its size.
-  Result<BlockIndex> allocate_block(bool can_grow);
+  // Returns the free block with the lowest index. The blocks grow up to `max_bytes`.
+  Result<BlockIndex> allocate_block(std::size_t max_bytes);
   // Precondition: no slot refers to `block`.
   void free_block(BlockIndex block);
   // Shrinks the file by some of the blocks that were not used since the last call.
@@ -39,10 +39,13 @@ class MirrorMemory {
 
   [[nodiscard]] const MirrorLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::size_t get_file_bytes() const { return memory_.size(); }
+  [[nodiscard]] std::size_t sum_block_bytes() const {
+    return is_used_.size() * layout_.block_bytes;
+  }
 
  private:
-  MirrorMemory(std::unique_ptr<File> file, MirrorLayout layout, std::size_t max_block_count)
-      : file_(std::move(file)), layout_(layout), max_block_count_(max_block_count) {}
+  MirrorMemory(std::unique_ptr<File> file, MirrorLayout layout)
+      : file_(std::move(file)), layout_(layout) {}
 
   template <typename T>
   T& get_object(std::size_t offset) {
@@ -52,7 +55,6 @@ class MirrorMemory {
 
   std::unique_ptr<File> file_;
   MirrorLayout layout_;
-  std::size_t max_block_count_;
   std::span<char> memory_;
   std::vector<std::uint8_t> is_used_;  // For each block.
   std::size_t peak_block_count_ = 0;   // Up to the last block allocated since the last release.

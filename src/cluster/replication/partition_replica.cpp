@@ -64,8 +64,10 @@ void PartitionReplica::record_witness_progress(Member witness, const WitnessProg
 }
 
 void PartitionReplica::start_restore(RestoreTarget target) {
-  log_.start_restore(context_.view, target,
-                     has_absent_peer() ? context_.get_max_unsynced_bytes() : 0);
+  // A mirror that was short of space lacks records that the disk of a peer may need.
+  const bool keeps_records =
+      has_absent_peer() || (awaits_succession() && context_.inherited_logs.has_mirrored_ends());
+  log_.start_restore(context_.view, target, keeps_records ? context_.get_max_unsynced_bytes() : 0);
 }
 
 void PartitionReplica::update_counted_disks() {
@@ -129,8 +131,10 @@ void PartitionReplica::follow_during_restore() {
 }
 
 void PartitionReplica::poll_restore(TimePoint now) {
-  if (context_.is_reading_witness_files && expected_end_ && expected_end_->tail.lsn > 0) {
-    return;  // They have the predecessor's last records.
+  // They have the predecessor's last records, which only a succession cannot do without.
+  if (context_.is_reading_witness_files && expected_end_ && expected_end_->tail.lsn > 0 &&
+      (!context_.has_witness_read_error || awaits_succession())) {
+    return;
   }
   const std::optional<Status> status = log_.poll_restore();
   if (!status) {
@@ -163,6 +167,9 @@ void PartitionReplica::merge_inherited_tail() {
     expected_end_.reset();
     return;
   }
+  if (context_.inherited_logs.has_mirrored_ends()) {
+    log_.keep_records_since(context_.inherited_logs.get_durable_epoch());
+  }
   for (const LogPiece& tail : context_.inherited_logs.list_tails(partition_)) {
     log_.restore_non_durable_records(tail);
     // After a crash, the disk also lacks committed records.
@@ -191,27 +198,47 @@ std::optional<ReplicaLogEnd> PartitionReplica::close_log(TimePoint now) {
     base_lsn = end.commit_lsn;
   }
   if (end.tail.lsn > base_lsn) {
-    const LogPiece tail =
-        buffer.copy_records(base_lsn, end.tail.lsn, std::numeric_limits<std::size_t>::max());
-    WriteWitnessPiece request = make_replica_tail_request(
-        context_.view, partition_, context_.actor.incarnation, tail, end.tail);
-    request.id = ++context_.last_witness_piece;
-    context_.send_to_witness_store(request);
-    is_writing_tail_ = true;
+    write_tail(buffer.copy_records(base_lsn, end.tail.lsn, std::numeric_limits<std::size_t>::max()),
+               end.tail);
   }
   return end;
 }
 
-// As at an exit, a peer's disk may need the committed records that are not durable.
+bool PartitionReplica::save_inherited_tail() {
+  const std::optional<ReplicaLogEnd> end = log_.has_tail() ? std::nullopt : find_restore_end();
+  const std::optional<LogPiece> tail =
+      end ? context_.inherited_logs.find_unsaved_tail(partition_) : std::nullopt;
+  if (!tail) {
+    return true;
+  }
+  if (tail->records.size() > kMaxNodePayloadSize - kMiB) {
+    return false;
+  }
+  write_tail(*tail, end->tail);
+  return true;
+}
+
+void PartitionReplica::write_tail(const LogPiece& tail, LogPosition last) {
+  WriteWitnessPiece request = context_.inherited_logs.make_tail_request(partition_, tail, last);
+  request.id = ++context_.last_witness_piece;
+  context_.send_to_witness_store(request);
+  is_writing_tail_ = true;
+}
+
+// As at an exit, a peer's disk may need the committed records that are not durable. Without room,
+// the restore reads them from this disk instead.
 void PartitionReplica::update_mirror(ReplicaMirror& mirror) const {
   if (!log_.has_tail()) [[unlikely]] {
     mirror.record_end(partition_, find_restore_end());
     return;
   }
   const LogBuffer& buffer = log_.get_buffer();
-  const Lsn base_lsn = std::clamp(std::min(log_.get_durable_lsn(), log_.get_synced_lsn()),
-                                  buffer.get_base().lsn, log_.get_commit_lsn());
-  mirror.record_log(partition_, buffer, base_lsn, log_.get_commit_lsn());
+  const Lsn saved_lsn = mirror.is_short_of_space()
+                            ? log_.get_synced_lsn()
+                            : std::min(log_.get_durable_lsn(), log_.get_synced_lsn());
+  mirror.record_log(partition_, buffer,
+                    std::clamp(saved_lsn, buffer.get_base().lsn, log_.get_commit_lsn()),
+                    log_.get_commit_lsn());
 }
 
 void PartitionReplica::assign_role(TimePoint now) {

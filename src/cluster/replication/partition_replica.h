@@ -41,6 +41,10 @@ class PartitionReplica {
   // Ends its role for good, and starts to write the whole log. Returns where that ends, unless the
   // replica has no rows. Afterwards it must get only messages of the witness actor, and no poll.
   std::optional<ReplicaLogEnd> close_log(TimePoint now);
+  // Call it after close_log, once the witness files are read. If the restore has not ended, it
+  // starts to write the records that only a predecessor's mirror has. Returns false if they are too
+  // large.
+  bool save_inherited_tail();
   // Gives `mirror` what close_log would write.
   void update_mirror(ReplicaMirror& mirror) const;
   // Both are for the time after close_log.
@@ -121,6 +125,7 @@ class PartitionReplica {
   void start_restore(RestoreTarget target);
   void poll_restore(TimePoint now);
   void merge_inherited_tail();
+  void write_tail(const LogPiece& tail, LogPosition last);
   // For a log without a tail: returns where it will end, if it is being restored.
   [[nodiscard]] std::optional<ReplicaLogEnd> find_restore_end() const {
     return is_restoring() ? expected_end_ : std::nullopt;

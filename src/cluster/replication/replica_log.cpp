@@ -64,6 +64,20 @@ void ReplicaLog::restore_non_durable_records(const LogPiece& piece) {
   durable_lsn_ = std::clamp(piece.base.lsn, buffer_.get_base().lsn, durable_lsn_);
 }
 
+void ReplicaLog::keep_records_since(Epoch durable) {
+  Lsn base_lsn = buffer_.get_base().lsn;
+  for (Lsn lsn = base_lsn; lsn < durable_lsn_;) {
+    RecordRange range = buffer_.read(lsn, durable_lsn_, kUnlimitedBytes);
+    while (const std::optional<LogRecord> record = consume_log_record(range.bytes)) {
+      if (find_closed_epoch(*record).value_or(durable) < durable) {
+        base_lsn = record->position.lsn;
+      }
+    }
+    lsn = range.last_lsn;
+  }
+  durable_lsn_ = base_lsn;
+}
+
 void ReplicaLog::prepend_records(std::optional<LogBuffer> records) {
   if (!records || records->get_tail() != buffer_.get_base()) {
     return;

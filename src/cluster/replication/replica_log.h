@@ -47,6 +47,8 @@ class ReplicaLog {
   // Call it after a restore. Keeps the restored records after the base of `piece` in memory until
   // they are durable, and takes from `piece` those that the restore has not kept.
   void restore_non_durable_records(const LogPiece& piece);
+  // The same for the records that the restore has kept of `durable` and later epochs.
+  void keep_records_since(Epoch durable);
 
   void resume_restore() { store_->resume_restore(); }
   // Returns true if a stream can extend the log although the restore has not ended. Its committed

@@ -8,39 +8,92 @@
 namespace tessdb {
 
 void ReplicaMirror::start_generation(std::uint32_t generation, std::uint32_t partition_count) {
-  const std::size_t max_bytes = actor_.config.durability.max_mirror_bytes;
-  if (!std::exchange(has_started_, true) && actor_.shared_memory != nullptr && max_bytes > 0) {
-    Result<MirrorMemory> memory = MirrorMemory::create(
-        *actor_.shared_memory,
-        format_mirror_name(actor_.incarnation, std::to_string(actor_.get_worker_index())),
-        partition_count, max_bytes);
-    if (memory.is_ok()) {
-      memory_.emplace(*std::move(memory));
-      worker_.worker_count = actor_.get_worker_count();
-      streams_.resize(partition_count);
-    } else {
-      report_error(memory.get_status());
-    }
+  if (partition_count_ == 0 && actor_.shared_memory != nullptr &&
+      actor_.config.durability.max_mirror_bytes > 0) {
+    partition_count_ = partition_count;
+    worker_.worker_count = actor_.get_worker_count();
+    create_file();
   }
-  if (memory_ && std::exchange(worker_.generation, generation) != generation) {
+  if (std::exchange(worker_.generation, generation) != generation && memory_) {
     publish_worker();
   }
 }
 
 void ReplicaMirror::record_epochs(Epoch announced, Epoch durable, TimePoint now) {
-  constexpr Duration kMaintenanceInterval = 500ms;
-  if (!memory_) {
-    return;
-  }
   worker_.announced_epoch = announced;
   worker_.durable_epoch = durable;
-  publish_worker();
-  if (now >= maintenance_time_) {
-    maintenance_time_ = now + kMaintenanceInterval;
+  if (partition_count_ > 0 && health_.start_check(now)) {
     has_reported_error_ &= !std::exchange(can_grow_, true);
-    memory_->release_unused_memory();
-    byte_gauge_.set(static_cast<std::int64_t>(memory_->get_file_bytes()));
+    if (!memory_ || is_mirror_file_lost(*actor_.shared_memory, get_file_name())) {
+      create_file();
+    } else {
+      memory_->release_unused_memory();
+      measure_capacity();
+    }
+    byte_gauge_.set(memory_ ? static_cast<std::int64_t>(memory_->get_file_bytes()) : 0);
   }
+  if (memory_) {
+    publish_worker();
+  }
+}
+
+std::string ReplicaMirror::get_file_name() const {
+  return format_mirror_name(actor_.incarnation, std::to_string(actor_.get_worker_index()));
+}
+
+void ReplicaMirror::create_file() {
+  memory_.reset();
+  streams_.clear();
+  streams_.resize(partition_count_);
+  record_bytes_ = incomplete_stream_count_ = 0;
+  Result<MirrorMemory> memory =
+      MirrorMemory::create(*actor_.shared_memory, get_file_name(), partition_count_,
+                           actor_.config.durability.max_mirror_bytes);
+  is_new_file_ = memory.is_ok();
+  if (memory.is_ok()) {
+    memory_.emplace(*std::move(memory));
+    measure_capacity();
+  } else {
+    report_error(memory.get_status());
+    update_health();
+  }
+}
+
+// The workers share the free space.
+void ReplicaMirror::measure_capacity() {
+  capacity_bytes_ = actor_.config.durability.max_mirror_bytes;
+  if (const std::optional<DiskSpace> space = actor_.shared_memory->measure_space()) {
+    capacity_bytes_ = std::min(capacity_bytes_, memory_->sum_block_bytes() +
+                                                    space->available_bytes / worker_.worker_count);
+  }
+}
+
+// A log within its share does not wait for the disk of another. The lowest share covers the records
+// of the epochs, which no refusal stops.
+std::vector<PartitionId> ReplicaMirror::list_full_logs() const {
+  const auto log_count = std::ranges::count_if(
+      streams_, [](const auto& stream) { return stream != nullptr && stream->has_records; });
+  const std::uint64_t share_bytes = std::max<std::uint64_t>(capacity_bytes_ / 4 / log_count, kKiB);
+  std::vector<PartitionId> partitions;
+  for (PartitionId partition; partition.value < streams_.size(); ++partition.value) {
+    const std::unique_ptr<Stream>& stream = streams_[partition.value];
+    if (stream != nullptr && stream->published_bytes > share_bytes) {
+      partitions.push_back(partition);
+    }
+  }
+  return partitions;
+}
+
+void ReplicaMirror::set_dropped_lsn(Stream& stream, Lsn lsn) {
+  if (stream.dropped_lsn != lsn) {
+    incomplete_stream_count_ += lsn != 0 ? 1 : 0;
+    incomplete_stream_count_ -= std::exchange(stream.dropped_lsn, lsn) != 0 ? 1 : 0;
+    update_health();
+  }
+}
+
+void ReplicaMirror::update_health() {
+  health_.set_complete(memory_ && incomplete_stream_count_ == 0);
 }
 
 // With more views than the slot holds, the reader ignores the file.
@@ -67,6 +120,9 @@ void ReplicaMirror::record_log(PartitionId partition, const LogBuffer& buffer, L
                                Lsn commit_lsn, bool is_witness) {
   Stream& stream = get_stream(partition);
   MirroredLog& replica = stream.replica;
+  if (stream.dropped_lsn != 0 && base_lsn >= stream.dropped_lsn) [[unlikely]] {
+    set_dropped_lsn(stream, 0);
+  }
   const bool is_current = stream.has_records && replica.generation == worker_.generation &&
                           replica.is_witness == is_witness;
   const bool has_base = base_lsn >= buffer.get_base().lsn;
@@ -76,10 +132,12 @@ void ReplicaMirror::record_log(PartitionId partition, const LogBuffer& buffer, L
   }
   if (!is_current || !buffer.contains(replica.end.tail) || base_lsn > replica.end.tail.lsn) {
     restart_stream(stream, has_base ? buffer.get_position(base_lsn) : buffer.get_base());
+    set_dropped_lsn(stream, has_base ? 0 : buffer.get_base().lsn);
   }
   if (const Status status = append_records(stream, buffer); !status.is_ok()) [[unlikely]] {
     report_error(status);
     restart_stream(stream, buffer.get_tail());
+    set_dropped_lsn(stream, buffer.get_tail().lsn);
   }
   if (has_base && base_lsn > replica.base.lsn) {
     drop_records(stream, buffer, base_lsn);
@@ -97,6 +155,7 @@ void ReplicaMirror::record_end(PartitionId partition, std::optional<ReplicaLogEn
   }
   Stream& stream = get_stream(partition);
   restart_stream(stream, end.value_or(ReplicaLogEnd{}).tail);
+  set_dropped_lsn(stream, 0);
   stream.has_records = false;
   stream.replica.generation = end ? worker_.generation : 0;
   stream.replica.is_witness = false;
@@ -137,6 +196,17 @@ Status ReplicaMirror::append_records(Stream& stream, const LogBuffer& buffer) {
   return {};
 }
 
+Result<MirrorMemory::BlockIndex> ReplicaMirror::allocate_block() {
+  const std::size_t previous_bytes = memory_->sum_block_bytes();
+  const std::size_t max_bytes = is_required_ ? std::numeric_limits<std::size_t>::max()
+                                             : actor_.config.durability.max_mirror_bytes;
+  Result<MirrorMemory::BlockIndex> block = memory_->allocate_block(can_grow_ ? max_bytes : 0);
+  if (memory_->sum_block_bytes() != previous_bytes) {
+    measure_capacity();
+  }
+  return block;
+}
+
 // The published slot does not refer to the bytes that this writes.
 Status ReplicaMirror::append_bytes(Stream& stream, ByteView bytes) {
   MirroredLog& replica = stream.replica;
@@ -145,7 +215,7 @@ Status ReplicaMirror::append_bytes(Stream& stream, ByteView bytes) {
     std::size_t free_bytes =
         stream.blocks.size() * payload_bytes - replica.first_offset - replica.byte_count;
     if (free_bytes == 0) {
-      TESSDB_ASSIGN_OR_RETURN(block, memory_->allocate_block(can_grow_));
+      TESSDB_ASSIGN_OR_RETURN(block, allocate_block());
       if (!stream.blocks.empty()) {
         memory_->get_next_block(stream.blocks.back()) = block;
       }
@@ -164,11 +234,15 @@ Status ReplicaMirror::append_bytes(Stream& stream, ByteView bytes) {
 
 void ReplicaMirror::publish_worker() {
   has_changed_ = true;
-  memory_->get_worker_slot().store_value(worker_);
+  if (!is_new_file_) {
+    memory_->get_worker_slot().store_value(worker_);
+  }
 }
 
 void ReplicaMirror::publish_stream(PartitionId partition, Stream& stream) {
   has_changed_ = true;
+  record_bytes_ +=
+      stream.replica.byte_count - std::exchange(stream.published_bytes, stream.replica.byte_count);
   stream.replica.first_block = stream.blocks.empty() ? 0 : stream.blocks.front();
   memory_->get_replica_slot(partition).store_value(stream.replica);
   for (const MirrorMemory::BlockIndex block : unpublished_free_blocks_) {

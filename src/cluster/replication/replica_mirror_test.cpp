@@ -33,6 +33,7 @@ class ReplicaMirrorTest : public testing::Test {
                                 return actor;
                               });
     get_mirror().start_generation(1, kPartitionCount);
+    get_mirror().finish_update();
   }
 
   ReplicaMirror& get_mirror() { return actor_->mirror; }
@@ -42,6 +43,9 @@ class ReplicaMirrorTest : public testing::Test {
     log.append({RecordType::kFirstStateRecord,
                 {term, log.get_tail().lsn + 1},
                 std::string(size, static_cast<char>(simulation_.get_random().draw_bits()))});
+  }
+  std::int64_t count_incomplete_mirrors() {
+    return actor_->context.metrics.get_gauge(kIncompleteMirrorsGauge, "").get();
   }
   ExitRecord read_ends(std::uint32_t generation = 1) {
     return read_mirrored_ends(*actor_->context.shared_memory, actor_->context.incarnation,
@@ -103,6 +107,54 @@ TEST_F(ReplicaMirrorTest, EndStaysCurrentWhenTheRecordsDoNotFit) {
     EXPECT_EQ(read_ends().ends.replicas.at(kMirroredPartition).tail, log.get_tail());
     EXPECT_EQ(read_tail(log.get_tail()).value().base, log.get_tail());
   }
+}
+
+TEST_F(ReplicaMirrorTest, IsIncompleteUntilTheDiskHasTheDroppedRecords) {
+  get_memory().get_conditions().is_full = true;
+  LogBuffer log;
+  append_record(log, {1}, kKiB);
+  append_record(log, {1}, kKiB);
+  for (const Lsn synced_lsn : {0, 1, 2}) {
+    get_mirror().record_log(kMirroredPartition, log, synced_lsn, 2);
+    EXPECT_EQ(count_incomplete_mirrors(), synced_lsn < 2 ? 1 : 0);
+  }
+}
+
+TEST_F(ReplicaMirrorTest, RequiredMirrorExceedsItsLimitAndNamesOnlyTheLogThatFillsIt) {
+  get_mirror().set_required(true);
+  std::array<LogBuffer, 2> logs;
+  append_record(logs[0], {1}, 200);
+  append_record(logs[1], {1}, 2 * kMaxBytes);
+  get_mirror().record_log({0}, logs[0], 0, 1);
+  EXPECT_FALSE(get_mirror().is_short_of_space());
+  get_mirror().record_log({1}, logs[1], 0, 1);
+  ASSERT_TRUE(get_mirror().is_full());
+  EXPECT_EQ(get_mirror().list_full_logs(), std::vector{PartitionId{1}});
+  EXPECT_EQ(read_tail(logs[1].get_tail(), {1}).value().base.lsn, 0);
+  get_mirror().record_log({1}, logs[1], 1, 1);
+  EXPECT_FALSE(get_mirror().is_full());
+}
+
+// A witness without an entry would seem to have acknowledged nothing.
+TEST_F(ReplicaMirrorTest, RecreatedFileProvesNothingUntilItHasEveryLog) {
+  LogBuffer log;
+  append_record(log, {1}, 200);
+  get_memory().remove_file(get_file_name());
+  get_memory().get_conditions().is_full = true;
+  get_mirror().record_epochs({}, {}, TimePoint());
+  EXPECT_EQ(count_incomplete_mirrors(), 1);
+  get_memory().get_conditions().is_full = false;
+  get_mirror().record_epochs({}, {}, TimePoint() + 1s);
+  get_mirror().record_log(kMirroredPartition, log, 0, 1);
+  EXPECT_TRUE(read_ends().ends.replicas.empty());
+  get_mirror().finish_update();
+  EXPECT_EQ(read_ends().ends.replicas.size(), 1);
+  EXPECT_EQ(count_incomplete_mirrors(), 0);
+}
+
+// Release 0.5.0 wrote this value.
+TEST(MirrorLayoutTest, MatchesThePreviousRelease) {
+  EXPECT_EQ(MirrorLayout::get_current_version(), (std::uint64_t{5} << 32) + 384);
 }
 
 TEST_F(ReplicaMirrorTest, ReleasesTheMemoryOfABurst) {

@@ -40,7 +40,8 @@ struct ReplicationContext {
   std::uint64_t last_witness_piece = std::uint64_t{actor.self.actor_index} << 48;
   bool is_log_memory_full = false;  // The logs of all replicas exceed catch_up_log_bytes.
   bool is_reading_witness_files = true;
-  bool is_fenced = false;  // The node has stopped serving for a cluster recovery.
+  bool has_witness_read_error = false;  // That reading continues after a disk error.
+  bool is_fenced = false;               // The node has stopped serving for a cluster recovery.
   // False until a view has the worker count of a restarted arbitrator.
   bool is_addressable = true;
   std::uint64_t partition_bytes = 0;  // The size of the worker's largest partition.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/replication/inherited_mirrors.h"
 #include "common/errors.h"
 
 namespace tessdb {
@@ -110,9 +111,15 @@ void ReplicationService::advance_commits(TimePoint now) {
 }
 
 void ReplicationService::handle_store_message(const Message& message, TimePoint now) {
+  dispatch_message<WitnessPieceLost>(message, [&](const WitnessPieceLost& lost) {
+    for (StoredWitnessLog& stored : stored_logs_) {
+      std::erase_if(stored.pieces, [&](const auto& piece) { return piece.id == lost.id; });
+    }
+  });
   if (message.type == WitnessFilesRead::kType) {
-    context_.is_reading_witness_files = false;
-    if (has_view()) {
+    const bool is_ok = Decoder(message.payload).read<WitnessFilesRead>().is_ok;
+    context_.is_reading_witness_files = context_.has_witness_read_error = !is_ok;
+    if (is_ok && has_view()) {
       update_witnesses();
     }
   } else if (!dispatch_message<StoredWitnessLog>(message, [&](StoredWitnessLog& stored) {
@@ -128,7 +135,10 @@ void ReplicationService::route_message(const Message& message, TimePoint now) {
   if (!has_view() || sender.node.value >= context_.view.topology.nodes.size()) {
     return;
   }
-  if (context_.piece_scheduler.handle_message(message, now)) {
+  if (context_.piece_scheduler.handle_message(message, now) ||
+      dispatch_message<MirrorPressure>(message, [&](const MirrorPressure& pressure) {
+        mirror_throttle_.handle_pressure(sender, pressure, now);
+      })) {
     return;
   }
   if (PartitionReplica* replica = find_replica(partition)) {
@@ -210,6 +220,7 @@ void ReplicationService::install_view(View view, TimePoint now) {
     worker_count = context_.actor.get_worker_count();
   }
   idle_marker_.add_released_groups();
+  update_mirror_requirement();
   const auto count_partitions = [](const GroupView& group) { return group.primaries.size(); };
   const GroupView& own_group =
       context_.actor.self.node == kArbitratorId
@@ -231,6 +242,15 @@ void ReplicationService::install_view(View view, TimePoint now) {
     witness.update_mirror(now);
   }
   idle_marker_.remove_held_groups();
+}
+
+// A learner and a node with an excluded disk do not count as surviving a crash.
+void ReplicationService::update_mirror_requirement() {
+  const Member self = context_.get_self();
+  is_mirror_required_ = self.node != kArbitratorId &&
+                        (contains_member(context_.view.get_group(self.node).get_replicas(), self) ||
+                         context_.inherited_logs.is_predecessor_listed()) &&
+                        !contains_member(context_.view.get_group(self.node).bad_disks, self);
 }
 
 void ReplicationService::update_witnesses() {
@@ -303,7 +323,7 @@ void ReplicationService::restore_archives_for_recovery(const FetchRequest& reque
 }
 
 void ReplicationService::restore_mirrored_witness_logs() {
-  if (!has_read_inherited_files() || !context_.inherited_logs.has_mirrored_ends()) {
+  if (!has_read_inherited_files()) {
     return;
   }
   for (const PartitionId partition : list_missing_witness_logs()) {
@@ -319,6 +339,7 @@ void ReplicationService::restore_mirrored_witness_logs() {
 
 // A successor mirrors the logs that it has inherited before it reports them.
 void ReplicationService::update_mirror(ReplicaMirror& mirror) {
+  mirror.set_required(is_mirror_required_);
   mirror.record_views(context_.view_dependencies->get_views());
   for (const PartitionId partition : mirrored_witnesses_) {
     if (!witnesses_.contains(partition)) {
@@ -346,9 +367,11 @@ void ReplicationService::close_logs(const CloseLogs& request, TimePoint now) {
   is_closed_ = true;
   LogsClosed closed{{has_view() ? context_.view.get_generation() : 0}};
   closed.ends.views = context_.view_dependencies->get_views();
-  closed.is_restoring = !has_view() || context_.is_reading_witness_files || !stored_logs_.empty();
+  has_inherited_mirrors_ =
+      context_.actor.self.node == kArbitratorId
+          ? !list_inherited_tail_mirrors(context_.shared_memory, context_.actor.incarnation).empty()
+          : context_.inherited_logs.has_records_in_shared_memory();
   for (const auto& replica : replicas_) {
-    closed.is_restoring |= replica->is_restoring();
     closed.lacks_inherited_log |= !replica->is_incoming() && replica->lacks_inherited_log();
     if (const std::optional<ReplicaLogEnd> end = replica->close_log(now)) {
       closed.ends.replicas[replica->get_partition()] = *end;
@@ -360,13 +383,37 @@ void ReplicationService::close_logs(const CloseLogs& request, TimePoint now) {
   context_.actor.transport.send(get_control_endpoint(context_.actor.self.node), closed);
 }
 
+// The witness actor moves an arbitrator's mirrors to disk, and update_witnesses hands a data node's
+// witness logs to witnesses, which write them when they are closed.
+bool ReplicationService::save_inherited_mirrors() {
+  if (context_.actor.self.node == kArbitratorId) {
+    return list_inherited_tail_mirrors(context_.shared_memory, context_.actor.incarnation).empty();
+  }
+  if (!has_view() || context_.is_reading_witness_files) {
+    return false;
+  }
+  bool is_saved = !context_.inherited_logs.is_predecessor_listed() ||
+                  std::ranges::none_of(list_missing_witness_logs(), [&](PartitionId partition) {
+                    return context_.inherited_logs.find_witness_tail(partition).has_value();
+                  });
+  for (const auto& replica : replicas_) {
+    is_saved &= replica->save_inherited_tail();
+  }
+  return is_saved;
+}
+
 TimePoint ReplicationService::poll_closed_logs(TimePoint now) {
+  if (has_inherited_mirrors_ &&
+      (!context_.is_reading_witness_files || context_.has_witness_read_error)) {
+    has_inherited_mirrors_ = false;
+    has_unsaved_mirror_ = !save_inherited_mirrors();
+  }
   for (auto& [partition, witness] : witnesses_) {
     witness.close_log(close_request_.value().ends_generation);
   }
   const TimePoint deadline = poll_witnesses(now);
-  bool is_pending = false;
-  LogsSaved saved{.is_ok = true};
+  bool is_pending = has_inherited_mirrors_;
+  LogsSaved saved{.is_ok = true, .has_unsaved_mirror = has_unsaved_mirror_};
   for (const auto& [partition, witness] : witnesses_) {
     const WitnessLog& log = witness.get_log();
     const bool has_failed = log.has_failed_tail_write() || log.has_bad_disk(now);
@@ -434,14 +481,6 @@ void ReplicationService::probe_links(const View& next) {
   }
 }
 
-// A process that never learned of its admission has acknowledged nothing, but the view lists it in
-// the witness sets of the process that it has replaced.
-bool ReplicationService::covers_unadmitted_predecessor(const Witness& witness) const {
-  const std::optional<Incarnation> covered = witness.find_covered_process();
-  return covered && !witness.is_restored() && !context_.view.is_discarding_epochs &&
-         idle_marker_.has_predecessor_missed_admission(*covered);
-}
-
 void ReplicationService::add_witnesses(GroupId group) {
   const GroupView& group_view = context_.view.groups[group.value];
   const bool is_restarted = !context_.is_reading_witness_files &&
@@ -452,13 +491,20 @@ void ReplicationService::add_witnesses(GroupId group) {
     } else if (!group_view.former_witnesses.empty()) {
       backfilling_groups_.push_back(group);
     }
-    const bool was_idle = is_restarted && idle_marker_.was_predecessor_idle(group);
+    const std::vector<AckCoverage> proofs =
+        is_restarted ? idle_marker_.list_sufficient_coverages(group) : std::vector<AckCoverage>();
+    const bool was_idle = std::ranges::any_of(proofs, [&](const AckCoverage& proof) {
+      return proof.last_term == Term{} || idle_marker_.was_process_idle(proof.incarnation, group);
+    });
     for (const PartitionId partition : context_.view.topology.list_partitions(group)) {
       if (context_.get_endpoint(context_.actor.self.node, partition) == context_.actor.self) {
         Witness& witness = witnesses_.try_emplace(partition, context_, partition).first->second;
-        if (was_idle || (is_restarted && covers_unadmitted_predecessor(witness)) ||
-            (is_restarted && context_.inherited_logs.is_predecessor_listed() &&
-             has_inherited_witness_log(partition))) {
+        const auto is_proven = [&](const AckCoverage& proof) {
+          return (witness.has_coverage(proof) && !witness.is_restored()) ||
+                 (context_.inherited_logs.covers(proof.incarnation) &&
+                  has_inherited_witness_log(partition));
+        };
+        if (was_idle || std::ranges::any_of(proofs, is_proven)) {
           witness.record_idle_predecessor();
         }
       }
@@ -470,6 +516,7 @@ void ReplicationService::add_witnesses(GroupId group) {
 void ReplicationService::add_witnesses_to_report(WorkerReport& report, TimePoint now) const {
   const View& view = context_.view;
   report.is_reading_witness_files = context_.is_reading_witness_files;
+  report.has_bad_witness_disk = context_.has_witness_read_error;
   for (const GroupId group : restarted_groups_) {
     report.restored_groups.emplace_back(group, view.groups[group.value].term);
   }
@@ -514,6 +561,8 @@ TimePoint ReplicationService::poll(TimePoint now) {
   if (!has_view()) {
     return kNever;
   }
+  const TimePoint marker_deadline =
+      context_.shared_memory != nullptr && !close_request_ ? idle_marker_.poll(now) : kNever;
   const bool was_steady = is_steady_;
   if (!was_steady) {
     context_.is_admissible =
@@ -523,7 +572,7 @@ TimePoint ReplicationService::poll(TimePoint now) {
         });
   }
   TimePoint deadline = poll_replicas(now);
-  deadline = std::min(deadline, context_.write_guard.poll(now));
+  deadline = std::min({deadline, marker_deadline, context_.write_guard.poll(now)});
   if (was_steady && is_steady_ && witnesses_.empty() && !sent_report_.has_bad_witness_disk &&
       !context_.piece_scheduler.is_active()) [[likely]] {
     return deadline;
@@ -553,10 +602,29 @@ TimePoint ReplicationService::poll_replicas(TimePoint now) {
   return deadline;
 }
 
+// The free space must suffice for the records in flight, and for a compaction of each file.
+std::vector<PartitionId> ReplicationService::list_full_tail_mirrors(
+    std::uint64_t unwritten_bytes) const {
+  const std::optional<DiskSpace> space =
+      unwritten_bytes > 0 ? context_.shared_memory->measure_space() : std::nullopt;
+  std::vector<PartitionId> partitions;
+  if (space && 2 * unwritten_bytes * context_.actor.get_worker_count() > space->available_bytes) {
+    for (const auto& [partition, witness] : witnesses_) {
+      if (witness.has_complete_mirror() && witness.get_log().count_unwritten_bytes() > 0) {
+        partitions.push_back(partition);
+      }
+    }
+  }
+  return partitions;
+}
+
 TimePoint ReplicationService::poll_witnesses(TimePoint now) {
   std::uint64_t unwritten_bytes = 0;
   for (auto& [partition, witness] : witnesses_) {
     unwritten_bytes += witness.get_log().count_unwritten_bytes();
+  }
+  if (context_.shared_memory != nullptr && has_view()) {
+    mirror_throttle_.update_logs(list_full_tail_mirrors(unwritten_bytes), now);
   }
   const bool is_memory_full = unwritten_bytes > get_log_memory_limit();
   TimePoint deadline = kNever;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/replication/idle_marker.h"
+#include "cluster/replication/mirror_throttle.h"
 #include "cluster/replication/partition_replica.h"
 #include "cluster/replication/witness.h"
 
@@ -45,6 +46,7 @@ class ReplicationService final : public Actor {
   TimePoint poll(TimePoint now) override;
   // Precondition: `mirror` is active.
   void update_mirror(ReplicaMirror& mirror);
+  [[nodiscard]] MirrorThrottle& get_mirror_throttle() { return mirror_throttle_; }
   // Returns false if `message` is not for the WriteGuard.
   bool handle_guard_message(const Message& message, TimePoint now);
   [[nodiscard]] WriteGuard& get_write_guard() { return context_.write_guard; }
@@ -75,6 +77,7 @@ class ReplicationService final : public Actor {
   void install_view(View view, TimePoint now);
   void advance_commits(TimePoint now);
   void probe_links(const View& next);
+  void update_mirror_requirement();
   void update_witnesses();
   // Adds the stored logs that the view is recent enough to judge.
   void restore_witness_logs();
@@ -83,10 +86,12 @@ class ReplicationService final : public Actor {
   void restore_archives_for_recovery(const FetchRequest& request);
   // Extends the witness logs from the mirror of a crashed predecessor, once its files are read.
   void restore_mirrored_witness_logs();
-  [[nodiscard]] bool covers_unadmitted_predecessor(const Witness& witness) const;
   void add_witnesses(GroupId group);
   void handle_store_message(const Message& message, TimePoint now);
   void close_logs(const CloseLogs& request, TimePoint now);
+  // Starts to write the records that only the mirrors of predecessors have. Returns false if any
+  // cannot be written.
+  bool save_inherited_mirrors();
   // Returns the time of the next call. Precondition: close_logs has been called.
   TimePoint poll_closed_logs(TimePoint now);
   // Returns true if the witness log of `partition` has all that the predecessor acknowledged.
@@ -101,6 +106,9 @@ class ReplicationService final : public Actor {
   void route_message(const Message& message, TimePoint now);
   // Returns true if it has resumed one.
   bool resume_deferred_restore();
+  // For the arbitrator: returns the logs whose writes must wait for room in shared memory.
+  [[nodiscard]] std::vector<PartitionId> list_full_tail_mirrors(
+      std::uint64_t unwritten_bytes) const;
   TimePoint poll_witnesses(TimePoint now);
   // Returns the limit of the worker's own records that are not durable, and of the witness records
   // that are not written.
@@ -120,6 +128,8 @@ class ReplicationService final : public Actor {
   std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
   std::vector<PartitionId> mirrored_witnesses_;  // Those of the last update_mirror.
+  MirrorThrottle mirror_throttle_{context_};
+  bool is_mirror_required_ = false;
   IdleMarker idle_marker_{context_};
   std::vector<GroupId>
       backfilling_groups_;                 // They have former witnesses, and this node holds logs.
@@ -127,6 +137,8 @@ class ReplicationService final : public Actor {
   std::vector<StoredWitnessLog> stored_logs_;
   std::optional<CloseLogs> close_request_;
   bool is_closed_ = false;
+  bool has_inherited_mirrors_ = false;  // From close_logs until save_inherited_mirrors.
+  bool has_unsaved_mirror_ = false;
   bool has_confirmed_close_ = false;
   // Without a log, nothing shows that a bad disk works again. It counts as bad until this time.
   TimePoint bad_disk_expiry_time_ = kNever;

@@ -8,11 +8,9 @@
 namespace tessdb {
 namespace {
 
-constexpr std::string_view kPartialMirrorSuffix = ".partial";
-
 // Starts the file. MirroredBatches follow.
 struct MirrorHeader {
-  ProtocolVersion version = get_supported_versions().max;
+  ProtocolVersion version{kMirrorFormatVersion};
   std::vector<MirroredPiece> unsynced_pieces;
   WitnessPieceHeader start;  // Its base precedes the first batch.
   AckCoverage coverage;
@@ -50,26 +48,34 @@ TailMirror::TailMirror(const ReplicationContext& context, PartitionId partition,
       log_(log),
       name_(fmt::format("{}{}", format_mirror_prefix(context.actor.incarnation), partition)) {}
 
+void TailMirror::set_coverage(AckCoverage coverage) {
+  is_coverage_written_ &= std::exchange(coverage_, coverage) == coverage;
+}
+
 void TailMirror::update_file(TimePoint now) {
-  if (now < retry_time_) {
+  const bool is_check_due = health_.start_check(now);
+  if (!health_.is_complete() && !is_check_due) {
     return;
   }
-  const Status status = !file_ || !log_.get_recent_records().contains(tail_) || should_compact()
-                            ? replace_file()
-                            : append_records();
-  if (status.is_ok()) {
-    retry_time_ = TimePoint::min();
-    return;
-  }
-  if (retry_time_ == TimePoint::min()) {
+  const bool needs_new_file = !file_ || !is_coverage_written_ ||
+                              !log_.get_recent_records().contains(tail_) || should_compact() ||
+                              (is_check_due && is_mirror_file_lost(*context_.shared_memory, name_));
+  const Status status = needs_new_file ? replace_file() : append_records();
+  if (health_.set_complete(status.is_ok()) && !status.is_ok()) {
     spdlog::error("partition {}: a crash would lose the end of the witness log: {}", partition_,
                   status);
   }
-  remove_file();
-  retry_time_ = now + context_.actor.config.durability.disk_retry_interval;
+  if (!status.is_ok()) {
+    unlink_file();
+  }
 }
 
 void TailMirror::remove_file() {
+  unlink_file();
+  health_.set_complete(true);
+}
+
+void TailMirror::unlink_file() {
   std::ignore = context_.shared_memory->remove_file(name_ + std::string(kPartialMirrorSuffix));
   const Status status = context_.shared_memory->remove_file(name_);
   TESSDB_CHECK(!file_ || status.is_ok() || status.get_code() == ErrorCode::kNotFound, "{}", status);
@@ -91,7 +97,8 @@ Status TailMirror::replace_file() {
   const LogArchive& archive = log_.get_archive();
   tail_ = archive.get_end();
   MirrorHeader header{.start = make_write_request(context_, partition_, tail_, tail_, {}).header,
-                      .coverage = {context_.actor.incarnation, kLastTerm}};
+                      .coverage = coverage_};
+  is_coverage_written_ = true;
   for (const WriteWitnessPiece& request : archive.list_unsynced_pieces()) {
     header.unsynced_pieces.push_back({request.header, std::string(request.records.bytes)});
   }
@@ -138,18 +145,15 @@ Result<std::vector<MirroredPiece>> read_tail_mirror(FileSystem& shared_memory,
   if (name.ends_with(kPartialMirrorSuffix)) {
     return std::vector<MirroredPiece>();
   }
-  Result<std::unique_ptr<File>> opened = shared_memory.open_file(name, {});
-  if (opened.get_code() == ErrorCode::kCorruption) {
+  Result<std::string> contents = read_mirror_file(shared_memory, name);
+  if (contents.get_code() == ErrorCode::kCorruption) {
     return std::vector<MirroredPiece>();
   }
-  TESSDB_ASSIGN_OR_RETURN(file, std::move(opened));
-  TESSDB_ASSIGN_OR_RETURN(size, file->get_size());
-  std::string bytes(size, '\0');
-  TESSDB_RETURN_IF_ERROR(file->read_at(0, bytes).get_status());
+  TESSDB_ASSIGN_OR_RETURN(bytes, std::move(contents));
   Decoder decoder(bytes);
   auto mirror = decoder.read<MirrorHeader>();
-  if (!decoder.is_ok() || mirror.version != get_supported_versions().max) {
-    return std::vector<MirroredPiece>();  // Another release has written it.
+  if (!decoder.is_ok() || mirror.version.value != kMirrorFormatVersion) {
+    return std::vector<MirroredPiece>();  // An incompatible release has written it.
   }
   WitnessPieceHeader header = mirror.start;
   LogBuffer buffer;

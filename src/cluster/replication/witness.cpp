@@ -88,8 +88,9 @@ void Witness::close_log(bool ends_generation) {
   }
   if (is_listed_) {
     log_.write_tail({context_.actor.incarnation, ends_generation ? Term{} : kLastTerm});
-  } else if (!ends_generation && log_.get_tail().lsn > log_.get_commit_lsn()) {
-    log_.write_tail(coverage_);  // A later view may list this process.
+  } else if (!ends_generation && (log_.get_tail().lsn > log_.get_commit_lsn() || is_restored())) {
+    // A later view may list this process, and a proof in shared memory would end with the host.
+    log_.write_tail(coverage_);
   } else {
     log_.archive_records(0);
   }
@@ -103,12 +104,13 @@ void Witness::remove_mirror() {
 }
 
 bool Witness::is_restored() const {
-  return coverage_.incarnation == context_.view.arbitrator.incarnation &&
-         get_group().term <= coverage_.last_term;
+  return has_coverage({context_.view.arbitrator.incarnation, get_group().term});
 }
 
-std::optional<Incarnation> Witness::find_covered_process() const {
-  return coverage_.last_term == kLastTerm ? std::optional(coverage_.incarnation) : std::nullopt;
+void Witness::start_mirror(AckCoverage coverage) {
+  if (context_.shared_memory != nullptr) {
+    (mirror_ ? *mirror_ : mirror_.emplace(context_, partition_, log_)).set_coverage(coverage);
+  }
 }
 
 // Nothing commits without the listed process, which ended before the primary started this stream.
@@ -116,6 +118,7 @@ void Witness::update_coverage() {
   if (!is_listed_ && !is_restored() && follower_->has_reached_initial_tail()) {
     coverage_ = {context_.view.arbitrator.incarnation, get_group().term};
     log_.write_tail(coverage_);
+    start_mirror(coverage_);  // A view may rely on the log before the disk has it.
   }
 }
 
@@ -144,10 +147,12 @@ bool Witness::install_view() {
   const bool is_copied = !get_group().witnesses.empty() && !log_.has_earlier_archives() &&
                          process != nullptr && *process == context_.get_self();
   has_unlisted_records_ |= is_new_generation || (!is_listed_ && !(was_listed && is_copied));
-  if (!is_listed_ || is_new_generation) {
+  const bool is_released =
+      !is_listed_ && (!(has_unlisted_records_ && is_needed()) || is_excluded_by_declaration());
+  if (is_new_generation || is_released || (!is_listed_ && !is_restored())) {
     remove_mirror();
   }
-  if (!is_listed_ && (!(has_unlisted_records_ && is_needed()) || is_excluded_by_declaration())) {
+  if (is_released) {
     log_.discard_archive();
     return false;
   }
@@ -180,8 +185,8 @@ bool Witness::should_follow() const {
 void Witness::update_role() {
   const GroupView& group = get_group();
   const bool is_new_set = std::exchange(witness_term_, group.witness_term) != group.witness_term;
-  if (is_listed_ && !is_closed_ && !mirror_ && context_.shared_memory != nullptr) {
-    mirror_.emplace(context_, partition_, log_);
+  if (is_listed_ && !is_closed_) {
+    start_mirror({context_.actor.incarnation, kLastTerm});
   }
   if (precedes_return(context_.view, partition_, log_.get_recent_log())) {
     follower_.reset();
@@ -214,6 +219,12 @@ bool Witness::has_whole_log() const {
 void Witness::handle_message(Member sender, const Message& message, TimePoint now) {
   if (get_family(message.type) == MessageFamily::kLocal) {
     log_.handle_disk_message(message, now);
+    dispatch_message<WitnessPieceLost>(message, [&](const WitnessPieceLost& lost) {
+      if (log_.remove_lost_piece(lost.id)) {
+        reaches_every_disk_ = false;
+        search_ = {};
+      }
+    });
     return;
   }
   if (follower_) {
@@ -318,7 +329,7 @@ bool Witness::is_collecting() const {
   return is_listed_ && follower_ &&
          std::ranges::all_of(get_group().former_witnesses, std::ranges::empty,
                              &WitnessSet::members) &&
-         (backfill_ || context_.is_reading_witness_files ||
+         (backfill_ || (context_.is_reading_witness_files && !context_.has_witness_read_error) ||
           (is_searching() && log_.has_earlier_archives() && search_.round_count <= 1));
 }
 

@@ -57,9 +57,13 @@ class Witness {
   // Returns true if this log has every record that the view's arbitrator, an earlier process, has
   // acknowledged.
   [[nodiscard]] bool is_restored() const;
-  // Returns the earlier process of the arbitrator of which this log has every acknowledged record,
-  // in any term.
-  [[nodiscard]] std::optional<Incarnation> find_covered_process() const;
+  // Returns true if this log has every record that an earlier process has acknowledged, as far as
+  // `required` names them.
+  [[nodiscard]] bool has_coverage(AckCoverage required) const {
+    return coverage_.incarnation == required.incarnation &&
+           coverage_.last_term >= required.last_term;
+  }
+  [[nodiscard]] bool has_complete_mirror() const { return mirror_ && mirror_->is_complete(); }
   WitnessLog& get_log() { return log_; }
   [[nodiscard]] const WitnessLog& get_log() const { return log_; }
 
@@ -85,6 +89,7 @@ class Witness {
   [[nodiscard]] bool is_excluded_by_declaration() const;
   [[nodiscard]] bool should_follow() const;
   void update_role();
+  void start_mirror(AckCoverage coverage);
   void remove_mirror();
   void update_coverage();
   void handle_replica_progress(Member sender, const ReplicaProgress& progress);
@@ -127,7 +132,8 @@ class Witness {
   std::uint32_t generation_;
   Term witness_term_;  // Of the last installed view.
   WitnessLog log_;
-  std::optional<TailMirror> mirror_;  // Present in a listed arbitrator.
+  // Present in an arbitrator that is listed, or has restored its log from the primary.
+  std::optional<TailMirror> mirror_;
   std::optional<Follower> follower_;  // Absent in a former witness.
   // Present while another holder may have older records. A former witness sends no requests.
   std::optional<Backfill> backfill_;

@@ -172,6 +172,18 @@ void WitnessLog::restore_mirrored_tail(const MirroredTail& tail) {
   recent_log_.merge_piece(tail.piece, tail.commit_lsn);
 }
 
+bool WitnessLog::remove_lost_piece(WitnessPieceId id) {
+  const LogPosition base = get_base();
+  for (auto archive = archives_.begin(); archive != archives_.end(); ++archive) {
+    LogArchive older(context_, partition_, archive->get_generation());
+    archive->split_at_lost_piece(id, older);
+    if (older.get_total_bytes() > 0) {
+      archives_.insert(archive, std::move(older));
+    }
+  }
+  return get_base() != base;
+}
+
 void WitnessLog::update_mirror(ReplicaMirror& mirror) const {
   if (!is_started()) {
     return mirror.record_end(partition_, std::nullopt);

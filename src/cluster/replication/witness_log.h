@@ -34,6 +34,9 @@ class WitnessLog {
   void add_stored_archives(std::vector<StoredWitnessPiece> pieces);
   // Continues the log with the records that a crashed process has mirrored, after a gap if need be.
   void restore_mirrored_tail(const MirroredTail& tail);
+  // Leaves a gap in place of the synced piece `id`, which a backfill can close. Returns true if
+  // that has moved get_base().
+  bool remove_lost_piece(WitnessPieceId id);
   // Gives `mirror` the records that are not on disk.
   void update_mirror(ReplicaMirror& mirror) const;
   // Ends the log after a cluster recovery. Its committed records have survived up to the one that

@@ -23,6 +23,8 @@ inline constexpr Epoch kLastEpoch{std::numeric_limits<decltype(Epoch::generation
 struct AckCoverage {
   Incarnation incarnation;
   Term last_term;
+
+  friend bool operator==(const AckCoverage&, const AckCoverage&) = default;
 };
 
 // Precedes the records of each piece in a file.
@@ -96,6 +98,13 @@ struct WitnessPieceEvicted {
   WitnessPieceId id = 0;
 };
 
+// To all workers: a synced piece is damaged or missing, so the actor has discarded it.
+struct WitnessPieceLost {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 43);
+  PartitionId partition;
+  WitnessPieceId id = 0;
+};
+
 struct StoredWitnessPiece {
   WitnessPieceId id = 0;
   WitnessPieceHeader header;
@@ -112,10 +121,11 @@ struct StoredWitnessLog {
   std::string tail_records;
 };
 
-// To all workers, after the last StoredWitnessLog. After a disk error it precedes them.
+// To all workers, after the last StoredWitnessLog, and after each failed attempt to read the files.
 struct WitnessFilesRead {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 39);
   PartitionId unused_partition;
+  bool is_ok = true;
 };
 
 // See WitnessPieceHeader::max_group_bytes. The worker with the largest partition may write no

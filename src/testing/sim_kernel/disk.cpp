@@ -139,7 +139,8 @@ class Disk::MountedFile final : public File {
 
   Result<std::span<char>> resize_mapping(std::size_t size) override {
     TESSDB_RETURN_IF_ERROR(disk_.begin_operation(mount_number_, DiskOperation::kTruncate, name_));
-    if (disk_.conditions_.is_full && size > inode_->content.size()) {
+    if (size > inode_->content.size() &&
+        size - inode_->content.size() > disk_.count_available_bytes()) {
       return make_full_error(name_);
     }
     inode_->content.resize(size);

@@ -4,7 +4,6 @@ Another program fills /dev/shm for a few seconds, in which the arbitrator restar
 changes. The space is then free for 8 s, and `status` shows complete disks. Both nodes of group 0
 get SIGKILL and start again. Control: the arbitrator restarts just after the space is free.
 """
-# Known issue: expected to fail.
 
 import time
 

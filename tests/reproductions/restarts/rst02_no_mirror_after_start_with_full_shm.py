@@ -4,7 +4,6 @@ Another program fills /dev/shm during a rolling restart of group 0. The space is
 view follows, and `status` shows complete disks for 8 s. Both nodes of group 0 get SIGKILL and start
 again. Control: /dev/shm is full for a second after the rolling restart.
 """
-# Known issue: expected to fail.
 
 import contextlib
 import os

@@ -4,7 +4,6 @@ Both nodes of group 0 get SIGKILL. Their successors start while their host names
 pods do before their DNS records exist, and get SIGTERM. A host whose node has exited with code 0
 restarts, which removes its files in /dev/shm. Control: the names resolve.
 """
-# Known issue: expected to fail.
 
 import time
 

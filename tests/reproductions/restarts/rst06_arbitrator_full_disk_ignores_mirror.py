@@ -6,7 +6,6 @@ full. Rack A loses power while the arbitrator crashes on a running host. The arb
 its disk gets free space again, and 2 s later all nodes start. Control: the space is free before the
 arbitrator restarts.
 """
-# Known issue: expected to fail.
 
 import signal
 import time

@@ -3,7 +3,6 @@
 `cluster reconfigure` retires nodes 3 and 4, which exit with code 0 and have no successor.
 Control: they get SIGTERM.
 """
-# Known issue: expected to fail.
 
 import signal
 import time

@@ -6,7 +6,6 @@ which counts as a crash. The operator frees space and starts them. They get SIGT
 restore. A host whose node has exited with code 0 restarts, which removes its files in /dev/shm.
 Control: the first signal is SIGKILL.
 """
-# Known issue: expected to fail.
 
 import time
 

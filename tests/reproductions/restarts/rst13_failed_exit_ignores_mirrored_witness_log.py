@@ -4,7 +4,6 @@ Node 4 and the arbitrator are down, so nodes 1 and 2 witness for node 3. The dis
 become full. They get SIGTERM and exit with code 1, and their hosts keep running. Node 3 then loses
 power. The operator frees space and starts all processes. Control: the witnesses get SIGKILL.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -3,7 +3,6 @@
 `durability.max_mirror_bytes = 0` disables the mirror of the data nodes. Rack B crashes, and then
 the arbitrator does, on a running host. The arbitrator starts again. Control: the default setting.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -75,13 +75,9 @@ TEST_P(CrashScenarioTest, OneGroupCrashes) { expect_no_loss_after_crash_of_group
 // An exit without an error promises that the host may restart.
 TEST_P(CrashScenarioTest, SuccessorsExitAtAnyTimeOfTheirRestore) {
   start_cluster();
-  int failed_exit_count = 0;
   get_simulation().set_exit_handler([&](NodeId node, const Status& status) {
-    if (status.is_ok()) {
-      get_simulation().cut_power(node);
-    } else {
-      ++failed_exit_count;
-    }
+    EXPECT_TRUE(status.is_ok()) << status.get_message();
+    get_simulation().cut_power(node);
   });
   for (const Duration delay : {0ms, 2ms, 4ms, 6ms, 10ms, 20ms}) {
     Call write = commit_volatile_write();
@@ -97,7 +93,6 @@ TEST_P(CrashScenarioTest, SuccessorsExitAtAnyTimeOfTheirRestore) {
     expect_no_loss(write);
     wait_until_healthy();
   }
-  EXPECT_GT(failed_exit_count, 0);
 }
 
 TEST_P(CrashScenarioTest, OnlyGroupCrashes) {
@@ -242,8 +237,12 @@ TEST_P(CrashScenarioTest, HostsRestartAfterTheCrash) {
 }
 
 TEST_P(CrashScenarioTest, RecordsDoNotFitInSharedMemory) {
-  options_.config.durability.max_mirror_bytes = 1;
   start_cluster();
+  for (const NodeId node : get_group()) {
+    get_memory(node).get_conditions().is_full = true;
+    get_memory(node).remove_file(format_mirror_name(get_simulation().get_incarnation(node), "0"));
+  }
+  run_for(1s);
   Call write = commit_volatile_write();
   crash_nodes(get_group());
   EXPECT_GT(get_counter("mirror_overflows_total"), 0);

@@ -1,0 +1,3 @@
+# RST1: the mirrored votes were not written again (fixed)
+
+See [RST2](RST2.md).

@@ -1,0 +1,3 @@
+# RST6: an arbitrator with a full disk ignored its predecessor's mirror (fixed)
+
+See [RST9](RST9.md).
