@@ -2,7 +2,6 @@
 
 One transaction updates all 3,000 rows twice, and inserts none. Control: two transactions.
 """
-# Known issue: expected to fail.
 
 import os
 

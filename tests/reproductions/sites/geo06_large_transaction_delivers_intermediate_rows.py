@@ -3,7 +3,6 @@
 The transaction has no net effect on those rows, and no reader ever saw them. A consumer that acts
 on inserts, as examples/feed_billing.cpp does, bills them. --control uses 500 rows instead of 5,000.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction
 from reproductions.sites.support import Gateway, query_value, read_changes, start_cluster

@@ -2,6 +2,7 @@
 
 #include "common/errors.h"
 #include "engine/transaction/participant/participant.h"
+#include "engine/transaction/slices/net_writes.h"
 
 namespace tessdb {
 namespace {
@@ -11,7 +12,8 @@ constexpr Duration kRecheckInterval = 2ms;
 // They outlast the backoff of the transactions that have met a lock.
 constexpr Duration kMinSlicePause = 15ms;
 constexpr Duration kMaxSlicePause = 300ms;
-constexpr std::size_t kMaxRemovedBytes = 32 * kKiB;  // Of slices without writes, in one step.
+constexpr std::size_t kMaxRemovedBytes =
+    32 * kKiB;  // Of slices, beyond their net writes, in one step.
 // Of applied slices, for each worker. Every other write waits until a backup has applied them.
 constexpr std::ptrdiff_t kMaxUnconfirmedRecordCount = 2;
 
@@ -280,10 +282,16 @@ void SliceService::remove_first_slices(SlicedState& state, Session& session) {
                                    byte_count <= kMaxRemovedBytes;) {
     const SliceContents& contents =
         slices.emplace_back(get_contents(state.owner, state.first_index + slices.size()));
-    write_set.append(contents.write_set);
-    byte_count += contents.write_set.empty() ? count_slice_bytes(contents) : 0;
+    const std::size_t previous_size = write_set.size();
+    if (state.phase == Phase::kApplying) {
+      append_net_writes(contents.write_set, state.locks, primary_.state.get_store(), write_set);
+    }
+    const std::size_t added_size = write_set.size() - previous_size;
+    byte_count += added_size == 0
+                      ? count_slice_bytes(contents)
+                      : contents.write_set.size() - std::min(added_size, contents.write_set.size());
   }
-  if (state.phase == Phase::kApplying && !write_set.empty()) {
+  if (!write_set.empty()) {
     primary_.append_record(
         ResolveRecord{.commit_epoch = session.commit_epoch, .write_set = write_set.get_view()});
     session.barrier = primary_.log.request_barrier();

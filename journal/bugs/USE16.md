@@ -1,0 +1,3 @@
+# USE16
+
+See [GEO6](GEO6.md), which has the same cause.
