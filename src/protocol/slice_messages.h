@@ -63,7 +63,8 @@ enum class SweepProgress : std::uint8_t {
   kFinished,
 };
 
-// After an error, the transaction cannot commit.
+// After an error without a token, the transaction cannot commit. One with a token is that of a read
+// in some row, which the slice has locked.
 struct SliceReply {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 41);
   RequestId request_id = 0;

@@ -251,3 +251,50 @@ class TransactionGenerator:
             update, f"DELETE FROM {other} USING {table} WHERE {condition} AND {reference}",
             f"WITH changed AS ({update}) INSERT INTO bill (account, amount) "
             f"SELECT 1, {column} FROM changed RETURNING amount"])
+
+
+class SlicedTransactionGenerator(TransactionGenerator):
+    """Adds handlers, locking clauses, failing reads, and statements of a few rows in slices."""
+
+    DEFINITIONS = [
+        "CREATE TABLE ballast (number int)",
+        "CREATE OR REPLACE FUNCTION count_call(key int) RETURNS int LANGUAGE sql AS "
+        "'INSERT INTO counter VALUES (key, 0, 1) ON CONFLICT (id) DO UPDATE "
+        "SET total = coalesce(counter.total, 0) + 1 RETURNING id'"]
+    # The rows of this query make the whole statement a large one.
+    BALLAST = "WITH added AS (INSERT INTO ballast SELECT generate_series(1, 2049))"
+
+    def generate_shape(self):
+        shape = []
+        for sql in super().generate_shape()[:7]:
+            shape.append(self.random.choices(
+                [sql, self._make_large(sql), self._make_handled(sql)], [3, 3, 2])[0])
+            if self._draw(0.4):
+                shape.append(self.random.choice([self._make_locking_read, self._make_failing_read])(
+                    self.random.choice(list(COLUMNS))))
+        return shape
+
+    def _make_large(self, sql):
+        if sql.startswith("WITH"):
+            return f"{self.BALLAST}, {sql.removeprefix('WITH')}"
+        return f"{self.BALLAST} {sql}"
+
+    def _make_handled(self, sql):
+        if sql.startswith("WITH"):
+            return sql
+        sql = re.sub("^SELECT", "PERFORM", sql.split(" RETURNING")[0])
+        failing_read = self._make_failing_read(self.random.choice(list(COLUMNS)))
+        return (f"DO $$ BEGIN {sql}; {failing_read.replace('SELECT', 'PERFORM')}; "
+                "EXCEPTION WHEN integrity_constraint_violation OR division_by_zero THEN "
+                "PERFORM count_call(99); END $$")
+
+    def _make_locking_read(self, table):
+        condition = self._make_condition(table)[0]
+        if table == "account" and self._draw(0.6):
+            condition = f"id = (SELECT count_call({self.random.randrange(DOMAIN_SIZES['id'])}))"
+        return (f"SELECT {self._choose_columns(table)} FROM {table} WHERE {condition} "
+                f"FOR UPDATE {self.random.choice(['', 'NOWAIT', 'SKIP LOCKED'])}")
+
+    def _make_failing_read(self, table):
+        return (f"SELECT 60 / ({self._choose_number_column(table)}::int % 5) FROM {table} "
+                f"WHERE {self._make_condition(table)[0]}")

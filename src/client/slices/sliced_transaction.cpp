@@ -59,14 +59,16 @@ std::shared_ptr<SliceBatch> SlicedTransaction::create_batch() const {
 void SlicedTransaction::execute_batch(const std::shared_ptr<SliceBatch>& batch,
                                       StatusCallback callback) {
   SliceBatch& operations = *batch;
-  start_round({[&operations](PartitionId partition, SliceRequest& request) {
-                 return operations.describe_operations(partition, request);
+  read_error_ = {};
+  start_round({[this, &operations](PartitionId partition, SliceRequest& request) {
+                 return read_error_.is_ok() && operations.describe_operations(partition, request);
                },
                [&operations](PartitionId partition, const SliceReply& reply) {
                  return operations.record_operations(partition, reply);
                },
                [this, batch, callback = std::move(callback)](const Status& status) {
-                 status.is_ok() ? run_ranges(batch, 0, callback) : callback(status);
+                 const Status& error = status.is_ok() ? read_error_ : status;
+                 error.is_ok() ? run_ranges(batch, 0, callback) : callback(error);
                },
                batch});
 }
@@ -85,9 +87,10 @@ void SlicedTransaction::run_ranges(const std::shared_ptr<SliceBatch>& batch,
                         callback, batch});
   }
   const auto finish = [this, batch, next, callback](const Status& status) {
-    if (!status.is_ok()) {
+    // A sweep with a read error has run to its end, because no other slice can interrupt it.
+    if (const Status& error = status.is_ok() ? read_error_ : status; !error.is_ok()) {
       batch->failed_operation_ = next->first;
-      return callback(status);
+      return callback(error);
     }
     batch->finish_range(next->second);
     run_ranges(batch, next->first + 1, callback);
@@ -200,27 +203,39 @@ void SlicedTransaction::handle_reply(PartitionId id, const Result<SliceReply>& r
   Partition& partition = partitions_[id.value];
   partition.is_busy = false;
   --busy_count_;
-  SliceBatch* batch = round_->batch.get();
   if (has_ended_) {
     send_end(id, nullptr);  // The slice may have arrived after the end.
-  } else if (!failure_.is_ok() || (reply.is_ok() && reply->is_waiting)) {
-  } else if (failure_ = reply.is_ok() ? reply->status : reply.get_status(); !failure_.is_ok()) {
-    if (reply.is_ok() && batch != nullptr) {
-      batch->record_failure(id, *reply);
-    }
-  } else if (!round_->record(id, *reply)) {
-    failure_ = {ErrorCode::kCorruption, "the reply to a slice is malformed"};
-  } else if (batch != nullptr && batch->get_byte_count() > options_.max_batch_bytes) {
-    failure_ = make_limit_error("size of the keys and results of a large statement",
-                                batch->get_byte_count(), options_.max_batch_bytes);
-  } else {
-    ++partition.next_index;
-    ++partition.round_reply_count;
-    partition.token = reply->token;
+  } else if (failure_.is_ok() && !(reply.is_ok() && reply->is_waiting)) {
+    failure_ = reply.is_ok() ? record_reply(id, *reply) : reply.get_status();
   }
   if (failure_.is_ok() || busy_count_ == 0) {
     continue_round();
   }
+}
+
+Status SlicedTransaction::record_reply(PartitionId id, const SliceReply& reply) {
+  SliceBatch* batch = round_->batch.get();
+  if (!reply.status.is_ok()) {
+    if (batch != nullptr) {
+      batch->record_failure(id, reply);
+    }
+    if (reply.token == 0) {
+      return reply.status;
+    }
+    read_error_ = read_error_.is_ok() ? reply.status : read_error_;
+  }
+  if (!round_->record(id, reply)) {
+    return {ErrorCode::kCorruption, "the reply to a slice is malformed"};
+  }
+  if (batch != nullptr && batch->get_byte_count() > options_.max_batch_bytes) {
+    return make_limit_error("size of the keys and results of a large statement",
+                            batch->get_byte_count(), options_.max_batch_bytes);
+  }
+  Partition& partition = partitions_[id.value];
+  ++partition.next_index;
+  ++partition.round_reply_count;
+  partition.token = reply.token;
+  return {};
 }
 
 void SlicedTransaction::end(StatusCallback callback) {

@@ -9,8 +9,8 @@ namespace tessdb {
 // (docs/design/sliced_transactions.md). It locks what it accesses, and sees its own writes. An
 // ordinary write with its owner in the RequestExtension commits it, after `prepare_commit`.
 //
-// It runs one call at a time, and after an error only `end`. Only the thread that runs the client's
-// callbacks may use it.
+// It runs one call at a time, and only `end` unless `can_continue`. Only the thread that runs the
+// client's callbacks may use it.
 class SlicedTransaction : public std::enable_shared_from_this<SlicedTransaction> {
  public:
   struct Options {
@@ -30,6 +30,10 @@ class SlicedTransaction : public std::enable_shared_from_this<SlicedTransaction>
   // Returns the client's, which may be newer than the caller's.
   [[nodiscard]] const Catalog& get_catalog() const;
   [[nodiscard]] std::shared_ptr<SliceBatch> create_batch() const;
+
+  // Returns false during a call, and after any error except one that a read has met in a row. That
+  // row stays locked.
+  [[nodiscard]] bool can_continue() const { return failure_.is_ok() && !round_; }
 
   void execute_batch(const std::shared_ptr<SliceBatch>& batch, StatusCallback callback);
   // Fails with kConflict if a result would now be different.
@@ -65,6 +69,8 @@ class SlicedTransaction : public std::enable_shared_from_this<SlicedTransaction>
   void continue_round();
   void send_slice(PartitionId partition, SliceRequest request);
   void handle_reply(PartitionId partition, const Result<SliceReply>& reply);
+  // Returns an error after which the transaction cannot continue.
+  Status record_reply(PartitionId partition, const SliceReply& reply);
   // Runs the ranges from `first_index` on, and then the index changes.
   void run_ranges(const std::shared_ptr<SliceBatch>& batch, std::size_t first_index,
                   const StatusCallback& callback);
@@ -81,6 +87,7 @@ class SlicedTransaction : public std::enable_shared_from_this<SlicedTransaction>
   std::optional<Round> round_;
   std::size_t busy_count_ = 0;
   Status failure_;
+  Status read_error_;           // Of the current batch.
   bool has_late_rows_ = false;  // Of the current range.
   bool has_ended_ = false;
 };

@@ -136,16 +136,21 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
     objects.emplace(name, definition);
   }
   std::map<std::string, std::set<std::string>> children;
+  std::map<std::string, std::string> child_keys;
+  const auto add_child_key = [&](const std::string& child, const ForeignKey& key) {
+    children[key.parent].insert(child);
+    child_keys[key.parent] += encode_to_string(child) + encode_to_string(key);
+  };
   for (const TableSchema& schema : snapshot.tables) {
     for (const TableAddition& addition : list_additions(schema, objects)) {
       if (addition.kind == TableAddition::Kind::kForeignKey && !is_staged_table_name(schema.name)) {
-        children[addition.foreign_key.parent].insert(schema.name);
+        add_child_key(schema.name, addition.foreign_key);
       }
     }
     for (const ColumnSchema& column :
          is_staged_table_name(schema.name) ? std::span<const ColumnSchema>() : schema.columns) {
       for (const ForeignKey& key : list_encoded_annotations<ForeignKey>(column, "foreign_key")) {
-        children[key.parent].insert(schema.name);
+        add_child_key(schema.name, key);
       }
     }
   }
@@ -164,7 +169,7 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
         known != tables_.end() && known->second->sequence_id == sequence_id &&
         known->second->is_untrimmed == is_untrimmed && known->second->triggers == triggers &&
         encode_to_string(known->second->additions) == encode_to_string(additions) &&
-        known->second->child_tables == children[schema.name] &&
+        known->second->encoded_child_keys == child_keys[schema.name] &&
         encode_to_string(known->second->get_schema()) == encode_to_string(schema);
     if (is_unchanged) {
       tables[schema.name] = known->second;
@@ -174,6 +179,7 @@ void SchemaCache::update_tables(const SchemaSnapshot& snapshot) {
     table->is_untrimmed = is_untrimmed;
     table->triggers = std::move(triggers);
     table->child_tables = children[schema.name];
+    table->encoded_child_keys = child_keys[schema.name];
     tables[schema.name] = std::move(table);
   }
   tables_ = std::move(tables);

@@ -105,6 +105,7 @@ struct SqlTable {
   std::vector<StoredCheck> stored_checks;
   std::vector<std::string> triggers;   // Their definitions, in the order of their names.
   std::set<std::string> child_tables;  // Those with a foreign key to this one.
+  std::string encoded_child_keys;      // Those keys, on which the plans of its writes depend.
 };
 
 using SqlTablePointer = std::shared_ptr<const SqlTable>;

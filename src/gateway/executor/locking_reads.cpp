@@ -8,8 +8,10 @@ namespace {
 // The first read expects this many locked rows, and each further one four times as many.
 constexpr std::uint64_t kInitialSkippedRowCount = 32;
 
+// Sets `own_steps`, which follow those of the subqueries and functions in the arguments.
 RowBuffer read_rows(const TableOperation& read, const ExecutionContext& context,
-                    const RowBuffer& inputs, std::size_t row_width) {
+                    const RowBuffer& inputs, std::size_t row_width,
+                    SqlTransaction::StepRange& own_steps) {
   RowBuffer rows(row_width);
   const auto add_row = [&](std::size_t /*input_index*/, RowView row) {
     rows.add_row(row);
@@ -22,15 +24,17 @@ RowBuffer read_rows(const TableOperation& read, const ExecutionContext& context,
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     executor.add_keyed_steps(index);
   }
+  own_steps.begin = context.transaction.get_steps().size();
   executor.flush_steps(SqlTransaction::Mode::kDryRun);
+  own_steps.end = context.transaction.get_steps().size();
   return rows;
 }
 
 RowBuffer read_candidates(const TableOperation& read, const ExecutionContext& context,
                           const RowBuffer& inputs) {
-  const std::size_t step_count = context.transaction.get_steps().size();
-  RowBuffer rows = read_rows(read, context, inputs, inputs[0].size());
-  context.transaction.discard_reads(step_count);
+  SqlTransaction::StepRange own_steps;
+  RowBuffer rows = read_rows(read, context, inputs, inputs[0].size(), own_steps);
+  context.transaction.discard_reads(own_steps);
   return rows;
 }
 
@@ -109,20 +113,19 @@ class UnlockedRowReader {
 
   // A row may have changed before it was locked. Only the reads of those that still match remain.
   void add_matching_rows(RowBuffer rows) {
-    const std::size_t step_count = context_.transaction.get_steps().size();
-    for (std::size_t read_count = 0; read_count != rows.size();) {
-      context_.transaction.discard_reads(step_count);
+    for (std::size_t read_count = 0; read_count != rows.size() && rows.size() > 0;) {
+      SqlTransaction::StepRange own_steps;
       read_count = rows.size();
       const RowBuffer current_rows =
-          read_rows(*source_.read_by_key, context_, rows, query_.row_width);
+          read_rows(*source_.read_by_key, context_, rows, query_.row_width, own_steps);
       rows = RowBuffer(query_.row_width);
       for (std::size_t index = 0; index < current_rows.size(); ++index) {
         if (context_.evaluator.check_predicates(source_.conjuncts, current_rows[index])) {
           rows.add_row(current_rows[index]);
         }
       }
-      if (rows.size() == 0) {
-        return context_.transaction.discard_reads(step_count);
+      if (rows.size() != read_count) {
+        context_.transaction.discard_reads(own_steps);
       }
     }
     needed_count_ -= rows.size();

@@ -60,25 +60,36 @@ void SlicedTables::add_step(Batch& batch, const Step& step) {
   if (step.deferred_error) {
     batch.deferred_errors.emplace(operations.get_operation_count(), step.deferred_error->error);
   }
-  batch.has_write |= step.operation->operation.kind != OperationKind::kRead;
+  const OperationKind kind = step.operation->operation.kind;
+  batch.has_write |= kind != OperationKind::kRead;
+  batch.changes_existing_rows |= kind != OperationKind::kRead && kind != OperationKind::kInsert;
   range_count_ += step.is_range() ? 1 : 0;
   parameters_.assign(step.values.begin(), step.values.end());
   throw_if_error(operations.add_operation(find_program(step), parameters_));
   check_buffer_size(operations.get_byte_count(), "a large statement", kMaxLargeStatementBytes);
 }
 
+void SlicedTables::check_usable() const {
+  if (has_failed_) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "an earlier error has discarded the writes of a large statement");
+  }
+}
+
 template <typename Start>
 Status SlicedTables::wait_for_call(Start start) {
   task_.check_interrupts();
+  check_usable();
   has_failed_ = true;
   Status status = task_.wait_for_callback<Status>(start);
-  has_failed_ = !status.is_ok();
+  has_failed_ = !transaction_->can_continue();
   return status;
 }
 
 void SlicedTables::execute_batch(const Batch& batch, SliceBatch::ResultVisitor visit) {
   const Table& table = *batch.table->definition;
   written_tables_.push_back(batch.has_write ? batch.table->get_name() : "");
+  last_write_end_ = batch.has_write ? written_tables_.size() : last_write_end_;
   if (batch.has_write && written_names_.insert(batch.table->get_name()).second) {
     cluster_.row_locks.wait_for_current_holders(get_table_conflict_key(table), task_);
   }
@@ -114,15 +125,13 @@ void SlicedTables::wait_until_applied() {
       SessionTask::Interruptible::kNo);
 }
 
-bool SlicedTables::has_written(const SqlTable* table, std::size_t first_index,
+bool SlicedTables::has_written(const SqlTable& table, std::size_t first_index,
                                std::size_t end_index) const {
   return std::ranges::any_of(
       std::span(written_tables_)
           .first(std::min(end_index, written_tables_.size()))
           .subspan(std::min({first_index, end_index, written_tables_.size()})),
-      [&](const std::string& name) {
-        return table != nullptr ? name == table->get_name() : !name.empty();
-      });
+      [&](const std::string& name) { return name == table.get_name(); });
 }
 
 }  // namespace tessdb::gateway

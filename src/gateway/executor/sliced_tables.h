@@ -20,6 +20,7 @@ class SlicedTables {
     std::shared_ptr<SliceBatch> operations;
     SqlTablePointer table{};
     bool has_write = false;
+    bool changes_existing_rows = false;
     std::map<std::size_t, SqlError> deferred_errors{};  // By operation index.
   };
 
@@ -41,13 +42,17 @@ class SlicedTables {
 
   [[nodiscard]] std::size_t get_batch_count() const { return written_tables_.size(); }
   [[nodiscard]] std::size_t get_range_count() const { return range_count_; }
+  // Returns the number of batches up to the last one with a write.
+  [[nodiscard]] std::size_t get_last_write_end() const { return last_write_end_; }
+  // An error that a read has met in a row does not count.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  // Throws 40001 if has_failed().
+  void check_usable() const;
   [[nodiscard]] bool has_written(const SqlTable& table) const {
     return written_names_.contains(table.get_name());
   }
-  // Returns true if a batch from `first_index` to `end_index` has written `table`, or else any
-  // table.
-  [[nodiscard]] bool has_written(const SqlTable* table, std::size_t first_index,
+  // Returns true if a batch from `first_index` to `end_index` has written `table`.
+  [[nodiscard]] bool has_written(const SqlTable& table, std::size_t first_index,
                                  std::size_t end_index) const;
 
  private:
@@ -64,6 +69,7 @@ class SlicedTables {
   std::vector<ValueView> parameters_;
   std::vector<std::string> written_tables_;  // By batch; empty for a read.
   std::set<std::string, std::less<>> written_names_;
+  std::size_t last_write_end_ = 0;
   std::size_t range_count_ = 0;
   bool has_failed_ = false;
   bool has_ended_ = false;

@@ -99,6 +99,9 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   if (steps.empty()) {
     return true;
   }
+  if (slices_) {
+    slices_->check_usable();
+  }
   if (is_empty()) {
     steps_.reserve_steps(steps.size());
   }
@@ -117,10 +120,12 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
                                                   hidden_end_.step_count))) {
       throw_repeated_access();
     }
+    // The commit would apply both without a common check.
+    TESSDB_CHECK(!step.is_write() || !slices_ || !slices_->has_written(*step.table),
+                 "table {} is written by a step and by slices", step.table->get_name());
     steps_.add_step(std::move(step));
   }
   steps_.check_size();
-  are_steps_validated_ = true;
   are_slices_validated_ = false;
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
@@ -283,6 +288,12 @@ void SqlTransaction::lease_rows(const SqlTablePointer& table, std::vector<Primar
 LeaseMode SqlTransaction::choose_lease_mode(const Selection& selection) {
   const TimePoint now = read_clock();
   leases_->begin_attempt(now);
+  // The request would wait for the transaction's own slices.
+  if (slices_ && std::ranges::any_of(selection, [&](const SelectedStep& selected) {
+        return slices_->has_written(*selected.step->table);
+      })) {
+    return LeaseMode::kNone;
+  }
   if (const std::optional<LeaseMode> mode = selection.empty() || !selection.back().is_new()
                                                 ? std::nullopt
                                                 : selection.back().step->lease_mode;
@@ -309,14 +320,36 @@ void SqlTransaction::release_leases() {
 void SqlTransaction::confirm_tables() {
   if (has_unconfirmed_tables()) {
     cluster_.confirm_schema(task_);
-    check_unconfirmed_tables();
+    check_table_definitions();
     unconfirmed_tables_ = {};
   }
 }
 
-void SqlTransaction::check_unconfirmed_tables() const {
-  for (const SqlTablePointer& table : unconfirmed_tables_) {
-    cluster_.schema.check_current(*table);
+void SqlTransaction::check_table_definitions() const {
+  for (const std::span<const SqlTablePointer> tables :
+       {unconfirmed_tables_, std::span<const SqlTablePointer>(used_tables_)}) {
+    for (const SqlTablePointer& table : tables) {
+      cluster_.schema.check_current(*table);
+    }
+  }
+}
+
+// A new function or table must not fail the open transactions, so the two tables that stand for
+// those belong only to a running statement.
+void SqlTransaction::add_used_table(const SqlTablePointer& table) {
+  if (table != cluster_.schema.get_object_table() && table != cluster_.schema.get_catalog_table() &&
+      std::ranges::find(used_tables_, table) == used_tables_.end()) {
+    used_tables_.push_back(table);
+  }
+}
+
+void SqlTransaction::discard_reads(StepRange reads) {
+  if (reads.end != steps_.size()) {
+    return;
+  }
+  for (const Step& step : steps_.remove_steps(reads.begin)) {
+    TESSDB_CHECK(!step.is_write(), "step {} is a write of table {}", step.index,
+                 step.table->get_name());
   }
 }
 
@@ -325,6 +358,8 @@ void SqlTransaction::discard_statement() {
     discard_statement_slices();
   }
   steps_.remove_steps(statement_begin_.step_count);
+  used_tables_.resize(statement_begin_.used_table_count);
+  write_targets_.resize(outer_target_count_);
   query_begin_ = statement_begin_;
   if (is_empty()) {
     snapshot_ = {};
@@ -336,6 +371,7 @@ void SqlTransaction::discard_statement() {
 
 void SqlTransaction::restart() {
   steps_.remove_steps(0);
+  used_tables_.clear();
   snapshot_ = {};
   statement_begin_ = query_begin_ = hidden_begin_ = hidden_end_ = {};
 }
@@ -361,6 +397,7 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(std::size_t first_
       first_index > kMaxRepeatedObservationCount ? steps_.select_new_steps() : Selection();
   // A range has no version to compare with the snapshot.
   if (selection.empty() || std::ranges::any_of(selection, &Step::is_range, &SelectedStep::step)) {
+    are_steps_validated_ = true;
     return submit_steps(steps_.select_observations(), Mode::kDryRun);
   }
   Evaluation partial =
@@ -372,6 +409,7 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_new_steps(std::size_t first_
   if (result.is_ok() ? snapshot_.contains(result) : !result.get_failed_operation()) {
     return partial;
   }
+  are_steps_validated_ = true;
   Evaluation complete = submit_steps(steps_.select_observations(), Mode::kDryRun);
   if (result.is_ok() && complete.result.is_ok()) {
     snapshot_.advance_to(result);
@@ -467,7 +505,7 @@ SqlTransaction::Evaluation SqlTransaction::submit_steps(Selection selection, Mod
     }
     request.has_write |= step.is_write();
     request.is_bounded |=
-        size_ == StatementSize::kBounded && selected.is_new() &&
+        get_statement_size() == StatementSize::kBounded && selected.is_new() &&
         (step.is_range() || step.operation->operation.key.kind == KeyKind::kPrefix);
     const std::size_t result_size = step.compute_max_result_size();
     request.max_reply_bytes = std::min(request.max_reply_bytes + result_size, kMaxResultsSize);
@@ -527,7 +565,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     for (const SqlTable* table : request.tables) {
       cluster_.schema.check_current(*table);
     }
-    check_unconfirmed_tables();
+    check_table_definitions();
     options.timeout = task_.get_remaining_time();
     options.schema_version = cluster_.schema.get_version();
     // Cancelling a commit would only turn its outcome into an unknown one.

@@ -31,6 +31,11 @@ class SqlTransaction {
   enum class Mode : bool { kDryRun, kCommit };
   using ResultVisitor = absl::FunctionRef<void(const OperationResult&)>;
 
+  struct StepRange {
+    std::size_t begin = 0;
+    std::size_t end = 0;
+  };
+
   struct Request {
     PreparedTransaction program;
     std::vector<ValueView> parameters{};
@@ -107,16 +112,20 @@ class SqlTransaction {
   // `can_outlive_error` says that the transaction may continue after an error of the statement,
   // which is then a result like any other.
   void begin_statement(bool can_outlive_error) {
+    write_targets_.resize(outer_target_count_);
     statement_begin_ = query_begin_ = get_position();
     can_outlive_error_ = can_outlive_error;
   }
   // Returns a guard that makes the current statement continue after the statements that it runs.
   [[nodiscard]] auto suspend_statement() {
-    return absl::Cleanup([this, saved = std::tuple(statement_begin_, query_begin_, hidden_begin_,
-                                                   hidden_end_, can_outlive_error_)] {
-      std::tie(statement_begin_, query_begin_, hidden_begin_, hidden_end_, can_outlive_error_) =
-          saved;
-    });
+    return absl::Cleanup(
+        [this, saved = std::tuple(statement_begin_, query_begin_, hidden_begin_, hidden_end_,
+                                  can_outlive_error_,
+                                  std::exchange(outer_target_count_, write_targets_.size()))] {
+          write_targets_.resize(outer_target_count_);
+          std::tie(statement_begin_, query_begin_, hidden_begin_, hidden_end_, can_outlive_error_,
+                   outer_target_count_) = saved;
+        });
   }
   // With `is_hidden`, the statements that this one runs must not depend on its writes so far.
   void hide_statement_writes(bool is_hidden) {
@@ -135,16 +144,18 @@ class SqlTransaction {
   }
   // Returns true if a statement that has exceeded a limit may succeed as StatementSize::kLarge.
   [[nodiscard]] bool can_enlarge_statement() const {
-    return !can_outlive_error_ && size_ != StatementSize::kLarge;
+    return !can_outlive_error_ && size_ != StatementSize::kLarge && can_discard_statement();
   }
 
   // large_statements.cpp
+  // Returns false if the statement has written slices that an earlier one has opened.
+  [[nodiscard]] bool can_discard_statement() const;
   // Throws 54000 if a bounded statement accesses this much.
   void check_statement_size(std::size_t row_count, std::size_t byte_count = 0) const;
   // Returns the limit of each intermediate result of the statement.
   [[nodiscard]] std::size_t get_buffer_limit() const;
   // Returns null if the steps of `plan` are for execute_steps. Otherwise they are for
-  // execute_batch.
+  // execute_batch. For a write, the statements that this one runs follow that choice.
   SlicedTables* find_slices(const TableOperation& plan, std::size_t input_count);
   void execute_batch(const SlicedTables::Batch& batch, SliceBatch::ResultVisitor visit);
 
@@ -155,6 +166,8 @@ class SqlTransaction {
   void set_unconfirmed_tables(std::span<const SqlTablePointer> tables) {
     unconfirmed_tables_ = tables;
   }
+  // Makes the transaction fail with 40001 if `table` changes, even if no step uses it.
+  void add_used_table(const SqlTablePointer& table);
   [[nodiscard]] bool has_unconfirmed_tables() const { return !unconfirmed_tables_.empty(); }
   // Sends a request if a table is unconfirmed. Throws 40001 if one has changed.
   void confirm_tables();
@@ -177,8 +190,8 @@ class SqlTransaction {
   void finish_query() { query_begin_ = get_position(); }
   // Forgets the steps of the current statement, whose results the client must not have received.
   void discard_statement();
-  // Forgets the reads from `step_count` on, on whose results nothing depends.
-  void discard_reads(std::size_t step_count) { steps_.remove_steps(step_count); }
+  // Forgets these reads, unless a later step may depend on their results.
+  void discard_reads(StepRange reads);
   // Forgets the steps that an error has left without a result.
   void discard_unexecuted_steps();
   // Undoes the writes of the steps from `step_count` on. What they have revealed is still
@@ -201,6 +214,15 @@ class SqlTransaction {
 
     std::size_t step_count = 0;
     std::size_t batch_count = 0;  // Of `slices_`.
+    std::size_t used_table_count = 0;
+    bool has_slices = false;
+  };
+
+  // A table that a running statement writes. Its writes may still be pending in the executor.
+  struct WriteTarget {
+    SqlTablePointer table;
+    bool uses_slices = false;
+    bool has_nested_write = false;  // In slices, by a statement that this one has run.
   };
 
   struct Evaluation {
@@ -215,13 +237,17 @@ class SqlTransaction {
   };
 
   [[nodiscard]] Position get_position() const {
-    return {steps_.size(), slices_ ? slices_->get_batch_count() : 0};
+    return {steps_.size(), slices_ ? slices_->get_batch_count() : 0, used_tables_.size(),
+            slices_.has_value()};
   }
   [[nodiscard]] bool has_written(const Table& table) const {
     return !steps_.get_dependencies().get_providers(get_table_conflict_key(table)).empty();
   }
 
   // large_statements.cpp
+  [[nodiscard]] StatementSize get_statement_size() const;
+  [[nodiscard]] bool needs_slices(const TableOperation& plan, std::size_t input_count) const;
+  void check_nested_writes(const SlicedTables::Batch& batch);
   void validate_sliced_results();
   void commit_with_slices();
   void discard_statement_slices();
@@ -243,7 +269,7 @@ class SqlTransaction {
   TransactionResult submit_request(Request request, Mode mode, TransactionOptions options);
   // With `follows_new_lock`, a repetition of the client's statement needs no shared leases.
   void check_result(const Evaluation& evaluation, bool follows_new_lock = false);
-  void check_unconfirmed_tables() const;
+  void check_table_definitions() const;
   void forget_commit();
 
   // write_locks.cpp
@@ -284,6 +310,10 @@ class SqlTransaction {
   Position query_begin_;
   Position hidden_begin_;
   Position hidden_end_;
+  // Those of the suspended statements come first.
+  boost::container::small_vector<WriteTarget, 2> write_targets_;
+  std::size_t outer_target_count_ = 0;
+  std::vector<SqlTablePointer> used_tables_;
   StatementSize size_ = StatementSize::kAny;
   bool has_discarded_slices_ = false;
   // Since the last request of `slices_`, and since the last request of any kind.

@@ -188,6 +188,7 @@ class Interpreter {
   // As for a statement of a client, a conflict or a limit can lead to another attempt.
   QueryResult execute_query(const RoutineQuery& query) {
     AttemptPolicy policy;
+    const std::size_t notice_count = runner_.get_notice_count();
     for (int attempt = 1;; ++attempt) {
       runner_.check_limits(context_.task);
       context_.transaction.begin_statement(has_savepoint_);
@@ -212,18 +213,19 @@ class Interpreter {
                                   (fallback == AccessPolicy::kNoEnumeration ||
                                    (fallback == AccessPolicy::kRangeWrite && !has_savepoint_));
         const bool becomes_large = error.code == sqlstate::kProgramLimitExceeded &&
-                                   !error.is_raised && prepared->plan->has_write() &&
-                                   !policy.is_large() &&
+                                   prepared->plan->has_write() && !policy.is_large() &&
                                    context_.transaction.can_enlarge_statement();
-        // The notices of a nested call would be repeated.
-        if ((!has_fallback && !becomes_large &&
-             dynamic_cast<const StatementConflict*>(&error) == nullptr) ||
-            prepared->plan->calls_routines || attempt == kMaxStatementAttemptCount) {
+        // The attempts of nested calls would multiply, so only the innermost one retries.
+        const bool has_conflict = !prepared->plan->calls_routines &&
+                                  dynamic_cast<const StatementConflict*>(&error) != nullptr;
+        if ((!has_fallback && !becomes_large && !has_conflict) || error.is_raised ||
+            !context_.transaction.can_discard_statement() || attempt == kMaxStatementAttemptCount) {
           throw;
         }
         policy.prepare_retry(has_fallback ? fallback : std::nullopt, becomes_large);
       }
       context_.transaction.discard_statement();
+      runner_.discard_notices(notice_count);
     }
   }
 
@@ -231,6 +233,9 @@ class Interpreter {
                                const std::shared_ptr<const PreparedQuery>& prepared) {
     const Plan& plan = *prepared->plan;
     runner_.check_access(plan);
+    for (const SqlTablePointer& table : plan.tables) {
+      context_.transaction.add_used_table(table);
+    }
     QueryResult result{prepared, RowBuffer(plan.get_main_query().output.columns.size())};
     ExpressionEvaluator evaluator(context_.evaluator.get_session(), values_);
     result.row_count = execute_plan(plan, context_.replace_evaluator(evaluator), [&](RowView row) {

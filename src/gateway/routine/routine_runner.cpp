@@ -17,6 +17,11 @@ constexpr std::size_t kStatementStackSize = ParseTree::kParserStackSize + kMiB;
 constexpr auto kDefaultRoutineTimeout = 60s;
 constexpr std::size_t kMaxNoticeBytes = 16 * kMiB;
 
+std::size_t count_notice_bytes(const RoutineNotice& notice) {
+  return sizeof(notice) + std::strlen(notice.content.what()) + notice.content.detail.size() +
+         notice.content.hint.size();
+}
+
 }  // namespace
 
 void RoutineRunner::check_grant(const Grant& required) const {
@@ -112,10 +117,15 @@ std::optional<std::uint64_t> RoutineRunner::run_as_program(const Plan& plan,
 }
 
 void RoutineRunner::add_notice(RoutineNotice notice) {
-  notice_bytes_ += sizeof(notice) + std::strlen(notice.content.what()) +
-                   notice.content.detail.size() + notice.content.hint.size();
+  notice_bytes_ += count_notice_bytes(notice);
   check_buffer_size(notice_bytes_, "the list of notices", kMaxNoticeBytes);
   notices_.push_back(std::move(notice));
+}
+
+void RoutineRunner::discard_notices(std::size_t count) {
+  for (; notices_.size() > count; notices_.pop_back()) {
+    notice_bytes_ -= count_notice_bytes(notices_.back());
+  }
 }
 
 std::vector<RoutineNotice> RoutineRunner::take_notices() {

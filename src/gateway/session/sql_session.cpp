@@ -452,9 +452,10 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                    : dynamic_cast<const StatementConflict*>(&error) != nullptr;
       const Duration elapsed = read_clock() - start_time;
       const bool exceeds_limit = error.code == sqlstate::kProgramLimitExceeded;
-      const bool becomes_large = exceeds_limit && plan->may_write() && !policy.is_large() &&
-                                 transaction.can_enlarge_statement();
-      bool has_fallback = exceeds_limit && plan->fallback;
+      // Slices lock what they read, and a user who cannot write must not delay those who can.
+      const bool becomes_large = exceeds_limit && plan->may_write() && context.may_lock_rows &&
+                                 !policy.is_large() && transaction.can_enlarge_statement();
+      bool has_fallback = exceeds_limit && plan->fallback && transaction.can_discard_statement();
       if (plan->fallback == AccessPolicy::kNoIndex) {
         has_fallback &= is_single_read(*plan, context);
       } else if (plan->fallback == AccessPolicy::kRangeWrite) {

@@ -4,7 +4,6 @@ A block runs one statement of 3,000 rows. A second session adds a foreign key or
 validates the committed rows. The block then commits. Either the addition or the
 commit must fail (FK1, FK4, FK5, BIG8). Control: 1,000 rows, which need no slices.
 """
-# Known issue: expected to fail.
 
 import concurrent.futures
 

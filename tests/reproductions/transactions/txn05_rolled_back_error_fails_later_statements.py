@@ -4,7 +4,6 @@ A large statement writes a table, and a read of it then fails with 22012 in a sa
 block with a handler. A later, valid read must return its row, and the transaction must commit. A
 refusal with 0A000 or 40001 is accepted. Control: 1,000 rows, which need no slices.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

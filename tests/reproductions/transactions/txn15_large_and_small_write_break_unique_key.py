@@ -6,7 +6,6 @@ statement must fail or leave no duplicate. Case 2 deletes a row, after which a l
 must answer. Case 3 credits a row, and a successful statement must keep that credit. Control: 1,000
 rows.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

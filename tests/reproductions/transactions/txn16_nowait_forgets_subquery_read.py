@@ -5,7 +5,6 @@ Block A finds the account of a SIM by a subquery, and debits it. Between those s
 the SIM to another account and records the old account's final balance. No serial order lets A debit
 the old account while B records the balance from before. Control: FOR UPDATE without NOWAIT.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import require, run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

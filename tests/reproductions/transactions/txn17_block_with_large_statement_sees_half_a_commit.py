@@ -4,7 +4,6 @@ A block updates 3,000 rows of `account`, and reads 25 rows of `wallet`. Another 
 50 from wallet 1 to account 5000 in one transaction. The block's next query joins that account with
 a wallet. It must fail, or show the account as it was. Control: the UPDATE has 1,000 rows.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

@@ -4,7 +4,6 @@ Case 1: after two blocks of the connection have failed with 40001, a block reads
 the whole table, without any competitor. Case 2: a block updates the table, and then locks one of
 its rows with SKIP LOCKED. Control: 1,000 rows, which need no slices.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import require, run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

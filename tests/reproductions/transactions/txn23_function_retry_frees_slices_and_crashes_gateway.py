@@ -6,7 +6,6 @@ name, in a block with an exception handler. They run 60 times in turn, while a s
 idle. Every run must get an answer, and the gateway must keep running. Control: 1,000 rows, which
 need no slices.
 """
-# Known issue: expected to fail.
 
 import time
 

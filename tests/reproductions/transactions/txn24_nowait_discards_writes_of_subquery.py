@@ -4,7 +4,6 @@ FN1).
 The subquery's function debits an account and returns a SIM, which the query locks and returns. The
 block commits. The debit must then exist. Control: FOR UPDATE without NOWAIT or SKIP LOCKED.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

@@ -6,7 +6,6 @@ fail, and keep the invoice. Case 2: a second foreign key of the same table refer
 `customer.code`, so a cached UPDATE of that column must fail. Control: the statements have a new
 text, and so a new plan.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -4,7 +4,6 @@ BIG1).
 The block updates 6,000 accounts. It then calls a function that updates one of them, and deletes
 6,000 reservations and, by ON DELETE CASCADE, their items. Control: the call comes first.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

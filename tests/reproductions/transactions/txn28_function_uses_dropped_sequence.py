@@ -3,7 +3,6 @@
 The sequence is dropped and created again with a higher START through one gateway. The next call
 through another gateway must return at least that START. Control: the call comes 2 s later.
 """
-# Known issue: expected to fail.
 
 import time
 

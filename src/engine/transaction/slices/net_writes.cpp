@@ -1,5 +1,7 @@
 #include "engine/transaction/slices/net_writes.h"
 
+#include "common/errors.h"
+#include "engine/storage/table_store.h"
 #include "protocol/encoded_sequence.h"
 
 namespace tessdb {

@@ -52,7 +52,7 @@ TEST(NetWritesTest, DeliversEachRowOnceAndNothingOnASecondApplication) {
       append_net_writes(slice, locks, stored.stores[0], writes);
     }
     EXPECT_EQ(list_delivered_kinds(writes.get_view()), expected);
-    stored.stores[0].apply(writes.get_view(), ++stored.version);
+    stored.stores[0].apply(writes.get_view(), ++stored.version, nullptr);
     Program read;
     for (int key = 1; key <= 5; ++key) {
       read.read("item", {key}).returning({column("size")});

@@ -107,6 +107,10 @@ Status SliceBuilder::run_operation(const CompiledProgram& compiled,
     if (!acquire_locks(source.is_write() && !is_lookup, uses_keys)) {
       return {};
     }
+    if (record_read_error(source, *store, uses_keys)) {
+      has_ended_ = true;
+      return {};
+    }
     TESSDB_RETURN_IF_ERROR(status_);
     item = output_.has_stale_hint
                ? SliceItem{SliceItemKind::kHint,
@@ -147,19 +151,16 @@ Status SliceBuilder::run_sweep(Sweep& sweep, const SliceRequest& request) {
     const RowStore& store =
         lock == nullptr || is_evaluated ? store_ : *open_rows(rows->get_id(), *key);
     if (!is_evaluated && evaluate_row(sweep, *compiled, store, *key)) {
-      if (!acquire_locks(operation.is_write(), sweep.reads_only_keys()) || !status_.is_ok()) {
+      if (!acquire_locks(operation.is_write(), sweep.reads_only_keys()) ||
+          (!status_.is_ok() && !record_read_error(operation, store, sweep.reads_only_keys()))) {
         close_rows();
         return has_ended_ ? Status() : status_;
       }
-      if (request.flags.returns_entries) {
-        encode(workspace_.items, SliceItem{SliceItemKind::kEntry, workspace_.entry.get_view()});
+      if (status_.is_ok()) {
+        add_swept_row(operation, request.flags);
+        add_output(store, sweep.reads_only_keys());
       }
-      if (operation.value_count > 0) {
-        encode(workspace_.items, SliceItem{SliceItemKind::kResult, output_.results.get_view()});
-      }
-      add_output(store, sweep.reads_only_keys());
       workspace_.locked_key_hashes.insert(key_hash);
-      ++contents_.reply.item_count;
       contents_.reply.has_late_rows |= sweep.get_progress() == SweepProgress::kCatchingUp;
     }
     close_rows();
@@ -167,6 +168,30 @@ Status SliceBuilder::run_sweep(Sweep& sweep, const SliceRequest& request) {
   }
   contents_.reply.progress = sweep.get_progress();
   return {};
+}
+
+void SliceBuilder::add_swept_row(const CompiledOperation& operation, SliceFlags flags) {
+  if (flags.returns_entries) {
+    encode(workspace_.items, SliceItem{SliceItemKind::kEntry, workspace_.entry.get_view()});
+  }
+  if (operation.value_count > 0) {
+    encode(workspace_.items, SliceItem{SliceItemKind::kResult, output_.results.get_view()});
+  }
+  ++contents_.reply.item_count;
+}
+
+bool SliceBuilder::record_read_error(const CompiledOperation& operation, const RowStore& store,
+                                     bool reads_only_keys) {
+  using enum ErrorCode;
+  constexpr std::array kValueErrors = {kOverflow, kDivisionByZero, kTypeMismatch};
+  if (operation.is_write() || std::ranges::count(kValueErrors, status_.get_code()) == 0) {
+    return false;
+  }
+  add_output(store, reads_only_keys);
+  if (contents_.reply.status.is_ok()) {
+    contents_.reply.status = status_;
+  }
+  return true;
 }
 
 Status SliceBuilder::validate_sweep(Sweep& sweep) {
@@ -345,8 +370,8 @@ void SliceBuilder::add_output(const RowStore& store, bool reads_only_keys) {
   if (&store == &store_) {
     workspace_.write_set.append(write_set);
   } else {
-    // A lock has only the last write, so that one must not depend on the earlier ones. For the
-    // readers of the log, a put is an insertion.
+    // A lock has only the last write, so that one must not depend on the earlier ones. A primary
+    // of protocol 5 logs these writes unchanged, and a put is an insertion for the log's readers.
     workspace_.written_rows->apply(write_set, 1, &workspace_.undo);
     visit_writes(write_set, [&](const RowWrite& write) {
       if (write.kind == WriteKind::kUpdate) {

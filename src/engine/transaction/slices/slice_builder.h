@@ -51,6 +51,11 @@ class SliceBuilder {
   // Returns true if the row `key` of `store` matches, also if its operation has failed.
   bool evaluate_row(const Sweep& sweep, const CompiledProgram& compiled, const RowStore& store,
                     ByteView key);
+  // Returns true if `status_` is an error of a read that only the read row has caused. It locks
+  // that row and moves the error to the reply, so that the transaction can continue.
+  bool record_read_error(const CompiledOperation& operation, const RowStore& store,
+                         bool reads_only_keys);
+  void add_swept_row(const CompiledOperation& operation, SliceFlags flags);
   Status run_index_change(const IndexChange& change);
 
   // Returns the store in which the row or prefix `key` has the writes of the transaction, or null

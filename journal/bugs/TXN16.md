@@ -1,0 +1,3 @@
+# TXN16
+
+See [TXN24](TXN24.md), which has the same cause.

@@ -1,0 +1,3 @@
+# TXN23
+
+See [TXN15](TXN15.md), which has the same cause.

@@ -1,0 +1,3 @@
+# TXN27
+
+See [TXN15](TXN15.md), which has the same cause.
