@@ -101,6 +101,29 @@ TEST_F(LargeRequestTest, OneRunsAtATimeAndSmallRequestsOvertakeTheOthers) {
   }
 }
 
+TEST_F(LargeRequestTest, DeclinedAttemptIsRepeatedOnlyAfterItsOtherVotesHaveArrived) {
+  insert_files(ids[1], 20);
+  insert_files(ids[2], 20);
+  should_hold = [](const SentFrame& frame) {
+    return frame.type == Vote::kType && frame.payload.size() > 19 * kDataSize;
+  };
+  const RequestId request = send_program(add_file_read(
+      add_file_read(make_debit(ids[0], 1), by_prefix({ids[1]})), by_prefix({ids[2]})));
+  ASSERT_EQ(held_frames.size(), 2);
+  const std::int64_t attempt_count = sum_counter("large_attempts_total");
+  SentFrame frame = std::move(held_frames.back());
+  held_frames.pop_back();
+  const Vote vote = decode<Vote>(frame.payload).value();
+  frame.payload = encode_to_string(Vote{vote.id, vote.step_kind, VoteKind::kRetry});
+  deliver_frame(std::move(frame));
+  run_for(5ms);  // Later, the home would take the held vote for lost.
+  EXPECT_EQ(sum_counter("large_attempts_total"), attempt_count);
+  EXPECT_EQ(held_frames.size(), 1);
+  release_held_frames();
+  EXPECT_EQ(count_returned_files(request), 40);
+  EXPECT_EQ(sum_counter("large_attempts_total"), attempt_count + 1);
+}
+
 TEST_F(LargeRequestTest, WriteCommitsOnceAfterItsDeciderExceededTheBudget) {
   insert_files(ids[2], 20);
   Program program;

@@ -98,7 +98,7 @@ void RunningTransaction::create_attempt(const AttemptId& id) {
   TESSDB_CHECK(!attempt_);
   attempt_ = environment_.attempt_pool.acquire_object(environment_);
   attempt_->set_id(id);
-  has_home_locks_ = false;
+  has_home_locks_ = has_retry_vote_ = has_exceeded_budget_ = false;
 }
 
 void RunningTransaction::destroy_attempt() {
@@ -202,11 +202,25 @@ void RunningTransaction::handle_vote(const Vote& vote) {
     refuse_for_full_queue();
   } else if (vote.kind == VoteKind::kNotServing) {
     refuse(RefusalReason::kNotServing, vote.failure.status);
-  } else if (vote.kind == VoteKind::kRetry || is_other_generation) {
-    retry_attempt();
-  } else if (vote.kind == VoteKind::kStaleHint) {
+  } else if (vote.kind == VoteKind::kStaleHint && !is_other_generation) {
     refuse_stale_hint(vote.failure);
-  } else if (!(vote.exceeds_budget && raise_budget()) && !get_attempt().has_pending_votes()) {
+  } else {
+    has_retry_vote_ |= vote.kind == VoteKind::kRetry || is_other_generation;
+    has_exceeded_budget_ |= vote.exceeds_budget;
+    act_on_votes();
+  }
+}
+
+// The slot of a large attempt also bounds the memory of its votes at the participants. So even a
+// failed one keeps the slot until they have arrived.
+void RunningTransaction::act_on_votes() {
+  if (request_class_ == RequestClass::kLarge && get_attempt().has_pending_votes()) {
+    return;
+  }
+  if (has_retry_vote_) {
+    retry_attempt();
+  } else if (!(std::exchange(has_exceeded_budget_, false) && raise_budget()) &&
+             !get_attempt().has_pending_votes()) {
     advance_attempt();
   }
 }
@@ -282,6 +296,7 @@ void RunningTransaction::adopt_attempt(const Handoff& handoff) {
 }
 
 void RunningTransaction::advance_attempt() {
+  TESSDB_CHECK(!has_retry_vote_, "an attempt continues although a participant has declined");
   wake_time_ = kNever;
   while (run_phase() && !get_attempt().has_pending_votes()) {
   }

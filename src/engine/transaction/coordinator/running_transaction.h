@@ -196,6 +196,7 @@ class RunningTransaction {
   // Returns false if the attempt has ended, because a decision of that size cannot be logged now.
   bool admit_decision(std::size_t local_bytes, std::size_t remote_bytes);
   void refuse_large_request();
+  void act_on_votes();
   // Runs stages until the attempt waits or ends.
   void advance_attempt();
   bool run_phase();
@@ -238,6 +239,9 @@ class RunningTransaction {
   std::unique_ptr<Attempt> attempt_;  // Null between attempts.
   Phase phase_ = Phase::kCreated;
   bool has_home_locks_ = false;
+  // Set by votes on which act_on_votes has not acted yet.
+  bool has_retry_vote_ = false;
+  bool has_exceeded_budget_ = false;
   bool is_admitted_at_home_ = false;  // Set during a stage that directly follows the check.
 
   AdmissionWaiter admission_waiter_;
