@@ -97,16 +97,8 @@ def test_all_sessions_stay_within_host_memory(start_small_cluster, allocate_mega
         assert any(b"53200" in fill_session() for _ in range(30))
         assert read_peak_bytes(server) < host_bytes
         assert server.run_psql("INSERT INTO t VALUES (-1)") == "INSERT 0 1"
-
-        def has_memory_for_a_session():
-            connections.close()
-            try:
-                return fill_session() == {None}
-            except psycopg.OperationalError as error:  # The closed sessions may not be freed yet.
-                assert "memory" in str(error)
-                return False
-
-        wait_until(has_memory_for_a_session, "free memory")
+        connections.close()
+        wait_until(lambda: fill_session() == {None}, "free memory")
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="the test measures memory")

@@ -242,6 +242,11 @@ ParseTree::ParseTree(std::string_view sql) : sql_(sql) {
         {ErrorCode::kLimitExceeded,
          fmt::format("the query has {} bytes; expected at most {}", sql.size(), kMaxSqlSize)});
   }
+  // A space creates no node, and at most a copy in a literal.
+  constexpr std::size_t kBytesPerSpace = 2;
+  constexpr std::size_t kBytesPerOtherByte = 64;
+  const std::size_t space_count = std::ranges::count_if(sql, absl::ascii_isspace);
+  byte_count_ = space_count * kBytesPerSpace + (sql.size() - space_count) * kBytesPerOtherByte;
   check_text_encoding(sql);
   check_statement_depth(sql_);
   check_stack_space(kParserStackSize);

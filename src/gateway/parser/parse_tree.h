@@ -59,15 +59,17 @@ class ParseTree {
   ParseTree(const ParseTree&) = delete;
 
   static constexpr std::size_t kParserStackSize = 6 << 20;
-  static constexpr std::size_t kBytesPerSqlByte = 64;  // An estimate of its memory.
 
   [[nodiscard]] std::string_view get_sql() const { return sql_; }
+  // Returns an estimate of the tree's memory.
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] const std::vector<ParseNode>& get_statements() const { return statements_; }
   // `statement` is one of get_statements().
   [[nodiscard]] std::string_view get_statement_sql(const ParseNode& statement) const;
 
  private:
   std::string sql_;
+  std::size_t byte_count_ = 0;
   std::pmr::monotonic_buffer_resource arena_;
   ParseNode root_;
   std::vector<ParseNode> statements_;

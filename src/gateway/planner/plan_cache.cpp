@@ -58,7 +58,7 @@ void PlanCache::store_plan(const ParseTree& tree, const std::vector<SqlType>& ty
 void PlanCache::check_size() {
   std::size_t byte_count = 0;
   for (const auto& [sql, entry] : entries_) {
-    byte_count += sql.size() * ParseTree::kBytesPerSqlByte;
+    byte_count += entry.tree->get_byte_count();
     for (const Variant& variant : entry.variants) {
       byte_count += variant.plan->byte_count + variant.plan->program_bytes +
                     variant.types.size() * sizeof(SqlType);

@@ -25,7 +25,7 @@ std::size_t get_retained_bytes(const SqlStatement& statement) {
 
 std::size_t get_compiled_bytes(const SqlStatement& statement) {
   return statement.tree
-             ? ParseTree::kBytesPerSqlByte * statement.tree->get_sql().size() +
+             ? statement.tree->get_byte_count() +
                    (statement.plan ? statement.plan->byte_count + statement.plan->program_bytes : 0)
              : 0;
 }
