@@ -8,7 +8,9 @@ INSERT of the same row.
 
 import contextlib
 
-from reproductions.access.support import Gateway, add_user, psycopg
+import psycopg
+
+from reproductions.access.support import Gateway, add_user
 from reproductions.common import require, run_reproduction, start_cluster
 
 

@@ -10,7 +10,9 @@ import contextlib
 import threading
 import time
 
-from reproductions.access.support import Gateway, User, add_user, psycopg
+import psycopg
+
+from reproductions.access.support import Gateway, User, add_user
 from reproductions.common import run_reproduction, start_cluster
 
 LOGIN_COUNT = 20

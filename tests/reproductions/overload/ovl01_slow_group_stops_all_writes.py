@@ -5,9 +5,10 @@ Trigger: under `charging`, control groups limit both nodes of group 2 to 1 ms of
 """
 # Known issue: expected to fail.
 
+from harness.bench import load_workload
 from reproductions.common import run_reproduction
 from reproductions.overload.support import (CpuQuota, Load, Probe, get_most_common_message,
-                                            list_failures, list_views, load_workload, start_cluster)
+                                            list_failures, list_views, start_cluster)
 
 SLOW_NODE_IDS = (5, 6)
 FAULT_START_SECONDS = 2

@@ -6,10 +6,10 @@ rows of groups 0 and 1. The load is then killed, and the links stay slow. Contro
 """
 # Known issue: expected to fail.
 
+from harness.bench import load_workload
 from reproductions.common import run_reproduction
 from reproductions.overload.support import (Load, Probe, get_most_common_message, kill_program,
-                                            limit_bandwidth, list_views, load_workload,
-                                            start_cluster)
+                                            limit_bandwidth, list_views, start_cluster)
 
 FAULT_START_SECONDS = 2
 LOAD_END_SECONDS = 40

@@ -8,9 +8,10 @@ control group would have killed the node long before. Control: 20 reads a second
 
 import time
 
+from harness.programs import read_peak_resident_bytes
 from reproductions.common import run_reproduction
 from reproductions.overload.support import (BatchLoad, SmallHost, fill_item_table, kill_program,
-                                            read_peak_resident_bytes, start_cluster)
+                                            start_cluster)
 
 ROW_COUNT = 1000
 SHARE_BYTES = 512 << 20

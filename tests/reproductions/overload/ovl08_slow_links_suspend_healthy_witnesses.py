@@ -8,9 +8,9 @@ live suspects its witnesses, and the views suspend those in turn. Control: the l
 
 import re
 
+from harness.bench import load_workload
 from reproductions.common import run_reproduction
-from reproductions.overload.support import (Load, limit_bandwidth, list_views, load_workload,
-                                            start_cluster)
+from reproductions.overload.support import Load, limit_bandwidth, list_views, start_cluster
 
 FAULT_START_SECONDS = 2
 FAULT_END_SECONDS = 32

@@ -9,9 +9,10 @@ import contextlib
 import subprocess
 import time
 
+from harness.bench import load_workload
 from reproductions.common import run_reproduction
-from reproductions.overload.support import (Load, kill_program, list_views, load_workload,
-                                            pause_repeatedly, start_cluster, start_program)
+from reproductions.overload.support import (Load, kill_program, list_views, pause_repeatedly,
+                                            start_cluster, start_program)
 
 TIMEOUT_SECONDS = 60
 

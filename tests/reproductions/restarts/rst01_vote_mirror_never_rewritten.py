@@ -7,11 +7,11 @@ get SIGKILL and start again. Control: the arbitrator restarts just after the spa
 
 import time
 
+from harness.cluster import ARBITRATOR
 from reproductions.common import run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, Writer, check_acknowledged_commits,
-                                            create_tables, exhaust_shared_memory,
-                                            mount_private_shared_memory, start_cluster,
-                                            terminate_nodes, wait_until_complete)
+from reproductions.restarts.support import (Writer, check_acknowledged_commits, create_tables,
+                                            exhaust_shared_memory, mount_private_shared_memory,
+                                            start_cluster, terminate_nodes, wait_until_complete)
 
 # A busy test host must not cause further views.
 SETTINGS = {"membership.min_suspicion_timeout": "400ms"}

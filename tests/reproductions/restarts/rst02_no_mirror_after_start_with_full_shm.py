@@ -9,11 +9,11 @@ import contextlib
 import os
 import time
 
+from harness.cluster import ARBITRATOR
 from reproductions.common import run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, Writer, check_acknowledged_commits,
-                                            create_tables, exhaust_shared_memory,
-                                            mount_private_shared_memory, start_cluster,
-                                            terminate_nodes, wait_until_complete)
+from reproductions.restarts.support import (Writer, check_acknowledged_commits, create_tables,
+                                            exhaust_shared_memory, mount_private_shared_memory,
+                                            start_cluster, terminate_nodes, wait_until_complete)
 
 
 def check_promise(directory, is_control):

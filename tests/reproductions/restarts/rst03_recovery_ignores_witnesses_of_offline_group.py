@@ -9,10 +9,12 @@ site loses power while node 3 is live.
 
 import time
 
+from harness.cluster import ARBITRATOR
+from harness.power import PowerControl
 from reproductions.common import require, run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, PowerControl, Writer, can_take_over,
-                                            check_durable_commits, create_tables, start_cluster,
-                                            terminate_nodes, wait_for_log_line, wait_until_serving)
+from reproductions.restarts.support import (Writer, can_take_over, check_durable_commits,
+                                            create_tables, start_cluster, terminate_nodes,
+                                            wait_for_log_line, wait_until_serving)
 
 # The power loss must precede the watermark of the seal epoch, about 100 ms later.
 ATTEMPT_COUNT = 3

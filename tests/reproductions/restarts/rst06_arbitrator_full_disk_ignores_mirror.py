@@ -10,10 +10,11 @@ arbitrator restarts.
 import signal
 import time
 
+from harness.cluster import ARBITRATOR
+from harness.power import PowerControl
 from reproductions.common import require, run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, PowerControl, Writer, can_take_over,
-                                            check_acknowledged_commits, create_tables,
-                                            start_cluster)
+from reproductions.restarts.support import (Writer, can_take_over, check_acknowledged_commits,
+                                            create_tables, start_cluster)
 
 
 def check_promise(directory, is_control):

@@ -9,10 +9,11 @@ waits. Control: the arbitrator keeps running.
 
 import time
 
+from harness.cluster import ARBITRATOR
+from harness.power import PowerControl
 from reproductions.common import require, run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, PowerControl, Writer, can_take_over,
-                                            check_acknowledged_commits, create_tables,
-                                            start_cluster, wait_until_serving)
+from reproductions.restarts.support import (Writer, can_take_over, check_acknowledged_commits,
+                                            create_tables, start_cluster, wait_until_serving)
 
 
 def check_promise(directory, is_control):

@@ -8,9 +8,9 @@ and nothing is copied. Control: the disk has free space.
 import contextlib
 import time
 
+from harness.power import PowerControl
 from reproductions.common import run_reproduction
-from reproductions.restarts.support import (PowerControl, Writer, create_tables, start_cluster,
-                                            terminate_nodes)
+from reproductions.restarts.support import Writer, create_tables, start_cluster, terminate_nodes
 
 MAX_EXIT_SECONDS = 6  # Twice the promised time, for a busy host.
 

@@ -9,10 +9,10 @@ Control: the first signal is SIGKILL.
 
 import time
 
+from harness.power import PowerControl
 from reproductions.common import require, run_reproduction
-from reproductions.restarts.support import (PowerControl, Writer, check_acknowledged_commits,
-                                            create_tables, start_cluster, terminate_nodes,
-                                            wait_for_log_line)
+from reproductions.restarts.support import (Writer, check_acknowledged_commits, create_tables,
+                                            start_cluster, terminate_nodes, wait_for_log_line)
 
 GROUP = (1, 2)
 

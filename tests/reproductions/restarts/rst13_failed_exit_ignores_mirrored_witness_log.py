@@ -7,10 +7,11 @@ power. The operator frees space and starts all processes. Control: the witnesses
 
 import time
 
+from harness.cluster import ARBITRATOR
+from harness.power import PowerControl
 from reproductions.common import require, run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, PowerControl, Writer, can_take_over,
-                                            check_acknowledged_commits, create_tables,
-                                            start_cluster, terminate_nodes)
+from reproductions.restarts.support import (Writer, can_take_over, check_acknowledged_commits,
+                                            create_tables, start_cluster, terminate_nodes)
 
 WITNESSES = (1, 2)
 

@@ -10,9 +10,11 @@ Control: node 3 starts too.
 import shlex
 import time
 
+from harness.cluster import ARBITRATOR
+from harness.power import PowerControl
 from reproductions.common import run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, PowerControl, Writer, check_durable_commits,
-                                            create_tables, start_cluster, wait_until_serving)
+from reproductions.restarts.support import (Writer, check_durable_commits, create_tables,
+                                            start_cluster, wait_until_serving)
 
 
 def check_promise(directory, is_control):

@@ -10,10 +10,11 @@ import shlex
 import signal
 import time
 
+from harness.cluster import ARBITRATOR
+from harness.power import PowerControl
 from reproductions.common import run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, PowerControl, Writer, check_durable_commits,
-                                            create_tables, start_cluster, wait_for_log_line,
-                                            wait_until_serving)
+from reproductions.restarts.support import (Writer, check_durable_commits, create_tables,
+                                            start_cluster, wait_for_log_line, wait_until_serving)
 
 ATTEMPT_COUNT = 3  # The second power loss must precede the end of the backfill.
 

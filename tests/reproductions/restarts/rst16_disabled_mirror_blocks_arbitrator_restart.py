@@ -6,9 +6,10 @@ the arbitrator does, on a running host. The arbitrator starts again. Control: th
 
 import time
 
+from harness.cluster import ARBITRATOR
 from reproductions.common import run_reproduction
-from reproductions.restarts.support import (ARBITRATOR, Writer, check_acknowledged_commits,
-                                            create_tables, start_cluster)
+from reproductions.restarts.support import (Writer, check_acknowledged_commits, create_tables,
+                                            start_cluster)
 
 
 def check_promise(directory, is_control):

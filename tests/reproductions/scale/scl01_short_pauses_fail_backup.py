@@ -7,9 +7,10 @@ A throttled backup takes about 14 s under a light `telco` load. Every 5 s, one n
 
 import subprocess
 
+from harness.bench import load_workload
 from reproductions.common import require, run_reproduction
 from reproductions.overload.support import Load, list_views, start_cluster
-from reproductions.scale.support import load_workload, pause_in_rotation, start_command
+from reproductions.scale.support import pause_in_rotation, start_command
 
 TIMEOUT_SECONDS = 100
 

@@ -7,9 +7,10 @@ transaction fails. Control: no pause.
 
 import time
 
+from harness.bench import load_workload
 from reproductions.common import require, run_reproduction
 from reproductions.overload.support import Load, start_cluster
-from reproductions.scale.support import load_workload, pause_in_rotation, start_command
+from reproductions.scale.support import pause_in_rotation, start_command
 
 TIMEOUT_SECONDS = 60
 

@@ -7,10 +7,11 @@ a table that the backup reads before the large one.
 """
 # Known issue: expected to fail.
 
+from harness.bench import load_workload
+from harness.cluster import STABLE_VIEW_SETTINGS
 from reproductions.common import require, run_reproduction
 from reproductions.overload.support import Load, start_cluster
-from reproductions.scale.support import (STABLE_VIEW_SETTINGS, load_workload, mount_memory_disk,
-                                         start_command)
+from reproductions.scale.support import mount_memory_disk, start_command
 
 SCALE_DIVISOR = 16
 MODEL_TRANSACTION_COUNT = 21_000 * 900 // 4 // SCALE_DIVISOR

@@ -9,10 +9,12 @@ Control: the same pauses on a host that loses no CPU time.
 import signal
 import time
 
+from harness.bench import load_workload
+from harness.cluster import ARBITRATOR
 from reproductions.common import require, run_reproduction
 from reproductions.overload.support import Load, list_views, start_cluster
-from reproductions.scale.support import (ARBITRATOR, load_workload, mount_memory_disk, pin_process,
-                                         reserve_cores, steal_cpu_time)
+from reproductions.scale.support import (mount_memory_disk, pin_process, reserve_cores,
+                                         steal_cpu_time)
 
 PAUSE_COUNT = 5
 

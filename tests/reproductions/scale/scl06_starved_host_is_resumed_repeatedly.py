@@ -7,10 +7,11 @@ of its time in bursts of 1 to 4 ms, throughout a `charging` load. Control: that 
 
 import time
 
+from harness.bench import load_workload
 from reproductions.common import run_reproduction
 from reproductions.overload.support import Load, list_views, start_cluster
-from reproductions.scale.support import (load_workload, mount_memory_disk, pin_process,
-                                         reserve_cores, steal_cpu_time)
+from reproductions.scale.support import (mount_memory_disk, pin_process, reserve_cores,
+                                         steal_cpu_time)
 
 DURATION_SECONDS = 50
 

@@ -8,11 +8,12 @@ is 128 MiB/s, unless a lower rate relieves requests. Control: node 3 loses no CP
 
 import time
 
+from harness.bench import load_workload
 from reproductions.common import run_reproduction
 from reproductions.overload.support import Load, list_views, start_cluster
 from reproductions.restarts.support import Writer, create_tables
-from reproductions.scale.support import (load_workload, mount_memory_disk, pin_process,
-                                         reserve_cores, steal_cpu_time)
+from reproductions.scale.support import (mount_memory_disk, pin_process, reserve_cores,
+                                         steal_cpu_time)
 
 TIMEOUT_SECONDS = 15
 

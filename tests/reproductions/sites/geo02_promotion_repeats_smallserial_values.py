@@ -4,9 +4,10 @@
 """
 # Known issue: expected to fail.
 
+from harness.sites import promote_standby
 from reproductions.common import run_reproduction
-from reproductions.sites.support import (Gateway, lose_site, promote_standby, query_value,
-                                         restart_standby, start_sites, wait_for_protection)
+from reproductions.sites.support import (Gateway, lose_site, query_value, restart_standby,
+                                         start_sites, wait_for_protection)
 
 VALUE_COUNT = 300
 

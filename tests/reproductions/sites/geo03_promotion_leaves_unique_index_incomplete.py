@@ -10,8 +10,9 @@ import concurrent.futures
 import signal
 import time
 
+from harness.sites import promote_standby
 from reproductions.common import require, run_reproduction
-from reproductions.sites.support import (Gateway, lose_site, promote_standby, psycopg, query_value,
+from reproductions.sites.support import (Gateway, lose_site, psycopg, query_value,
                                          start_remote_sites, wait_for_protection)
 
 ROW_COUNT = 6000

@@ -10,10 +10,10 @@ import concurrent.futures
 import signal
 import time
 
+from harness.sites import promote_standby
 from reproductions.common import require, run_reproduction
-from reproductions.sites.support import (Gateway, lose_site, promote_standby, query_value,
-                                         restart_standby, start_sites, wait_for_next_epoch,
-                                         wait_for_protection)
+from reproductions.sites.support import (Gateway, lose_site, query_value, restart_standby,
+                                         start_sites, wait_for_next_epoch, wait_for_protection)
 
 ROW_COUNT = 1000
 SETTINGS = {"durability.epoch_interval": "400ms"}  # Makes the wait long enough for the signal.

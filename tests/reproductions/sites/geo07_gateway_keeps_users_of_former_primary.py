@@ -8,10 +8,10 @@ gateway sends statements to the promoted site, and keeps taking its users from t
 
 import time
 
+from harness.sites import start_observer, wait_for_failover_state
 from reproductions.common import run_reproduction
-from reproductions.sites.support import (Gateway, lose_site, psycopg, query_value, start_observer,
-                                         start_remote_sites, wait_for_failover_state,
-                                         wait_for_protection, wait_until)
+from reproductions.sites.support import (Gateway, lose_site, psycopg, query_value,
+                                         start_remote_sites, wait_for_protection, wait_until)
 
 WAIT_SECONDS = 15
 

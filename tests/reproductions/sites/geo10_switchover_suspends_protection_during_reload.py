@@ -7,9 +7,9 @@ The manual says "about a second". --control has an empty table.
 import concurrent.futures
 import time
 
+from harness.sites import switch_over
 from reproductions.common import run_reproduction
-from reproductions.sites.support import (Gateway, query_value, start_sites, switch_over,
-                                         wait_for_protection)
+from reproductions.sites.support import Gateway, query_value, start_sites, wait_for_protection
 
 ROW_COUNT = 2_000_000
 BATCH_ROW_COUNT = 100_000

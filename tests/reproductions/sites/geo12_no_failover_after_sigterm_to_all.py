@@ -6,9 +6,9 @@ The manual says that this counts as the loss of the site. --control sends SIGKIL
 
 import signal
 
+from harness.sites import start_observer, wait_for_failover_state
 from reproductions.common import run_reproduction
-from reproductions.sites.support import (Gateway, start_observer, start_sites,
-                                         wait_for_failover_state, wait_until)
+from reproductions.sites.support import Gateway, start_sites, wait_until
 
 MAX_TRIAL_COUNT = 3
 TIMEOUT_SECONDS = 20

@@ -7,10 +7,10 @@ so a loss of the primary at that time leaves nothing to promote. --control retir
 
 import time
 
+from harness.sites import promote_standby, switch_over
 from reproductions.common import run_reproduction
-from reproductions.sites.support import (Gateway, kill_program, lose_site, promote_standby,
-                                         query_value, start_program, start_sites, switch_over,
-                                         wait_for_protection)
+from reproductions.sites.support import (Gateway, kill_program, lose_site, query_value,
+                                         start_program, start_sites, wait_for_protection)
 
 ROW_COUNT = 50_000
 

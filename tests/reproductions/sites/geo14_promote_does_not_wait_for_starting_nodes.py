@@ -7,8 +7,9 @@ They start 3 s after the command; the manual promises a wait of 30 s. --control 
 import concurrent.futures
 import time
 
+from harness.sites import promote_standby
 from reproductions.common import run_reproduction
-from reproductions.sites.support import lose_site, promote_standby, start_sites, wait_for_protection
+from reproductions.sites.support import lose_site, start_sites, wait_for_protection
 
 START_DELAY_SECONDS = 3
 

@@ -7,9 +7,9 @@ The subscriptions do not even include the table. --control writes the same rows 
 import os
 import time
 
+from harness.programs import read_peak_resident_bytes
 from reproductions.common import require, run_reproduction
-from reproductions.sites.support import (Gateway, read_peak_resident_bytes, start_cluster,
-                                         start_program)
+from reproductions.sites.support import Gateway, start_cluster, start_program
 
 CONSUMER_COUNT = 24
 ROW_COUNT = 5000

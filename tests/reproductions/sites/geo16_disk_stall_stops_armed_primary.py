@@ -9,9 +9,10 @@ The observer releases the term at once, but the leases depend on a view, which n
 import contextlib
 import time
 
+from harness.sites import start_observer, wait_for_failover_state
+from harness.slow_disks import delay_syncs
 from reproductions.common import run_reproduction
-from reproductions.sites.support import (Gateway, delay_syncs, psycopg, start_observer, start_sites,
-                                         wait_for_failover_state)
+from reproductions.sites.support import Gateway, psycopg, start_sites
 
 STALL_SECONDS = 3.5
 

@@ -8,8 +8,9 @@ The manual sizes a disk as 4 times the memory limit, but the retention is 8 GiB 
 import os
 import time
 
+from harness import power
 from reproductions.common import run_reproduction
-from reproductions.sites.support import Gateway, power, psycopg, start_cluster
+from reproductions.sites.support import Gateway, psycopg, start_cluster
 
 SETTINGS = {"transaction.memory_limit_bytes": "100MiB",  # Each disk has 512 MiB.
             "durability.checkpoint_log_bytes": "32MiB", "durability.log_segment_bytes": "8MiB"}

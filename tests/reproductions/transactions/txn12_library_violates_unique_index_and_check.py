@@ -6,8 +6,9 @@ Control: the constraints are a whole unique key and a check of CREATE TABLE.
 """
 # Known issue: expected to fail.
 
+from harness.programs import run_program
 from reproductions.common import get_client_path, run_reproduction, start_cluster
-from reproductions.transactions.support import Gateway, run_program
+from reproductions.transactions.support import Gateway
 
 
 def check_promise(directory, is_control):

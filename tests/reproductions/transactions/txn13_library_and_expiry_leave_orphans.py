@@ -8,8 +8,9 @@ nothing but SQL. Control: SQL makes the same changes.
 
 import time
 
+from harness.programs import run_program
 from reproductions.common import get_client_path, run_reproduction, start_cluster
-from reproductions.transactions.support import Gateway, run_program
+from reproductions.transactions.support import Gateway
 
 ORPHAN_SOURCES = {"1": "library erase", "2": "expiry", "3": "library insert", "4": "import"}
 
