@@ -23,6 +23,8 @@ class RoutineComparison:
         self.tables = []
         self.objects = []
         self.notices = ([], [])
+        # The gateway may compute the later rows of a write before it checks an earlier one.
+        self.accepts_error_of_any_row = False
         for connection, notices in zip(self.connections, self.notices):
             connection.add_notice_handler(lambda notice, notices=notices: notices.append(
                 (notice.severity, notice.sqlstate, notice.message_primary)))
@@ -42,6 +44,9 @@ class RoutineComparison:
             except psycopg.errors.AmbiguousFunction:
                 pass  # No other test uses an overloaded name.
 
+    def is_accepted_error(self, sqlstate):
+        return self.accepts_error_of_any_row and sqlstate.startswith(("22", "23", "P0"))
+
     def observe_statement(self, index, sql, parameters=(), is_binary=False):
         connection = self.connections[index]
         self.notices[index].clear()
@@ -56,6 +61,8 @@ class RoutineComparison:
             observed["error"] = [result.error_field(field) for field in (
                 Field.MESSAGE_PRIMARY, Field.MESSAGE_DETAIL)]
         observed["notices"] = [] if sql.startswith("DROP") else list(self.notices[index])
+        if self.is_accepted_error((observed["sqlstate"] or b"").decode()):
+            return {"sqlstate": "error of a row", "status": observed["transaction_status"]}
         return observed
 
     def list_differences(self, statement, is_binary=False):
@@ -80,6 +87,19 @@ class RoutineComparison:
         self.compare_statements(*[part for statement in statements for part in (
             "BEGIN", "SAVEPOINT s", statement, *reads, "ROLLBACK",
             "BEGIN", statement, *reads, "ROLLBACK", statement, *reads)])
+
+    def compare_copy(self, target, data):
+        outcomes = []
+        for connection, notices in zip(self.connections, self.notices):
+            notices.clear()
+            cursor = connection.cursor()
+            try:
+                with cursor.copy(f"COPY {target} FROM STDIN") as copy:
+                    copy.write(data)
+                outcomes.append((cursor.rowcount, list(notices)))
+            except psycopg.Error as error:
+                outcomes.append(self.is_accepted_error(error.sqlstate) or error.sqlstate)
+        assert outcomes[0] == outcomes[1], data
 
     def explain_statement(self, sql):
         return [line for line, in self.gateway.execute("EXPLAIN " + sql)]

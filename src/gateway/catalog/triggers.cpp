@@ -1,6 +1,6 @@
 #include "gateway/catalog/triggers.h"
 
-#include "gateway/routine/token_reader.h"
+#include "gateway/routine/routine_body.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -16,129 +16,13 @@ std::string get_trigger_function_name(const ParseNode& statement) {
   return get_unqualified_name(statement.get_names("funcname"));
 }
 
-// Reads a function that has only IF, RAISE and assignments of NEW before its RETURN NEW.
-class AssignmentParser {
- public:
-  AssignmentParser(const Routine& routine, const SqlTable& table)
-      : source_(routine.source), reader_(routine.source), table_(table) {}
-
-  void parse_body(Trigger& trigger) {
-    if (!reader_.consume_token("begin") || !parse_statements(0)) {
-      return;
-    }
-    for (const std::string_view token : {"return", "new", ";", "end"}) {
-      if (!reader_.consume_token(token)) {
-        return;
-      }
-    }
-    if (!has_raise_ || (has_assignment_ && !reads_assigned_field())) {
-      trigger.assignments = std::move(steps_);
-      trigger.is_called = has_raise_;
-    }
-  }
-
- private:
-  using Kind = TriggerStep::Kind;
-
-  bool parse_statements(int depth) {
-    constexpr int kMaxDepth = 16;
-    while (depth < kMaxDepth) {
-      if (reader_.is_at("new") && reader_.peek_token(1) == ".") {
-        const std::uint16_t index = table_.resolve_column(reader_.read_qualified_name().back());
-        reader_.read_token();
-        steps_.push_back({Kind::kAssign, reader_.read_text_until({";"}), index});
-        has_assignment_ = true;
-      } else if (reader_.is_at("raise")) {
-        reader_.read_text_until({";"});
-        has_raise_ = true;
-      } else if (!reader_.consume_token("if")) {
-        return true;
-      } else if (!parse_branches(depth + 1)) {
-        return false;
-      }
-      reader_.expect_token(";");
-    }
-    return false;
-  }
-
-  // Reads from a condition to END IF.
-  bool parse_branches(int depth) {
-    steps_.push_back({Kind::kIf, reader_.read_text_until({"then"})});
-    reader_.expect_token("then");
-    bool is_valid = parse_statements(depth);
-    steps_.push_back({Kind::kElse});
-    if (reader_.consume_token("elsif") || reader_.consume_token("elseif")) {
-      is_valid = is_valid && parse_branches(depth + 1);
-    } else {
-      is_valid = is_valid && (!reader_.consume_token("else") || parse_statements(depth)) &&
-                 reader_.consume_token("end") && reader_.consume_token("if");
-    }
-    steps_.push_back({Kind::kEndIf});
-    return is_valid;
-  }
-
-  // Unless it does, the function raises the same errors after the write as before it.
-  [[nodiscard]] bool reads_assigned_field() const {
-    bool is_statement_start = false;
-    for (TokenReader reader(source_); !reader.is_at_end();) {
-      if (reader.is_at("select")) {
-        return true;
-      }
-      if (!reader.is_at("new") || is_statement_start) {
-        is_statement_start = reader.is_at_any({"begin", ";", "return"}) ||
-                             (reader.is_at_any({"then", "else"}) && reader.peek_token(4) == ":=");
-        reader.read_token();
-        continue;
-      }
-      const std::string field = reader.read_qualified_name().back();
-      if (field == "new" || std::ranges::any_of(steps_, [&](const TriggerStep& step) {
-            return step.kind == Kind::kAssign && table_.columns[step.column_index].name == field;
-          })) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  const std::string& source_;
-  TokenReader reader_;
-  const SqlTable& table_;
-  std::vector<TriggerStep> steps_;
-  bool has_assignment_ = false;
-  bool has_raise_ = false;
-};
-
-// Returns true if the function of a BEFORE trigger can run after the write: it has no SQL
-// statement, and either fails or lets the row pass unchanged.
-bool is_validation(const Trigger& trigger) {
-  TokenReader reader(trigger.routine->source);
-  if (reader.is_at("begin") && reader.peek_token(1) == "raise" &&
-      reader.peek_token(2) == "exception") {
-    return true;
-  }
-  bool has_operation_test = false;
-  bool is_statement_start = false;
-  for (; !reader.is_at_end(); reader.read_token()) {
-    if (reader.is_at_any({"select", "perform", "insert", "update", "delete", "call"}) ||
-        (is_statement_start && reader.is_at("new"))) {
-      return false;
-    }
-    is_statement_start = reader.is_at_any({"begin", ";", "then", "else", "loop"});
-    has_operation_test |= reader.is_at("tg_op");
-    if (!reader.is_at("return")) {
-      continue;
-    }
-    const bool returns_new = reader.peek_token(1) == "new";
-    const bool has_other_event = returns_new ? trigger.has_event(TriggerEvent::kDelete)
-                                             : trigger.has_event(TriggerEvent::kInsert) ||
-                                                   trigger.has_event(TriggerEvent::kUpdate);
-    if ((!returns_new &&
-         (reader.peek_token(1) != "old" || !trigger.has_event(TriggerEvent::kDelete))) ||
-        (has_other_event && !has_operation_test)) {
-      return false;
-    }
-  }
-  return true;
+bool has_sql_statement(const StatementList& statements) {
+  return std::ranges::any_of(statements, [](const RoutineStatement& statement) {
+    return (statement.kind == RoutineStatement::Kind::kQuery && !statement.query.sql.empty() &&
+            (statement.query.sets_found || statement.query.kind == RoutineQuery::Kind::kCommand)) ||
+           statement.resets_targets || has_sql_statement(statement.body) ||
+           std::ranges::any_of(statement.handlers, has_sql_statement, &ExceptionHandler::body);
+  });
 }
 
 }  // namespace
@@ -178,14 +62,6 @@ Trigger parse_trigger(const std::string& definition, const SqlTablePointer& tabl
   }
   std::ignore = table->resolve_columns(statement.get_names("columns"));
   trigger.routine = schema.get_trigger_routine(get_trigger_function_name(statement), table);
-  if (trigger.is_before() && !trigger.has_event(TriggerEvent::kDelete)) {
-    AssignmentParser(*trigger.routine, *table).parse_body(trigger);
-  }
-  if (trigger.is_before() && !trigger.assignments && !is_validation(trigger)) {
-    throw_unsupported("this function in a BEFORE trigger",
-                      "It can assign fields of NEW and raise errors, but must not read a field "
-                      "that it assigns if it does both.");
-  }
   return trigger;
 }
 
@@ -195,7 +71,12 @@ SqlObjectChange translate_trigger_creation(const ParseTree& tree, const SchemaCa
   const std::string name(statement.get_text("trigname"));
   SqlObjectChange change{get_trigger_name_prefix(table->get_name()) + name, "",
                          std::string(tree.get_sql())};
-  parse_trigger(std::string(tree.get_sql()), table, schema);
+  if (const Trigger trigger = parse_trigger(std::string(tree.get_sql()), table, schema);
+      trigger.is_before() &&
+      has_sql_statement(parse_routine_body(trigger.routine, schema)->statements)) {
+    throw_unsupported("a SQL statement in the function of a BEFORE trigger",
+                      "Use a subquery or a call of a function in an expression.");
+  }
   if (const auto object = schema.get_objects().find(change.name);
       object != schema.get_objects().end()) {
     if (!statement["replace"]) {

@@ -10,15 +10,6 @@ namespace tessdb::gateway {
 // The values are those of PostgreSQL's parser.
 enum class TriggerEvent : std::uint8_t { kInsert = 4, kDelete = 8, kUpdate = 16 };
 
-// A statement of a BEFORE trigger. Each kIf has a kEndIf, and at most one kElse before that.
-struct TriggerStep {
-  enum class Kind : std::uint8_t { kAssign, kIf, kElse, kEndIf };
-
-  Kind kind = Kind::kAssign;
-  std::string text{};  // The value or the condition.
-  std::uint16_t column_index = 0;
-};
-
 struct Trigger {
   [[nodiscard]] bool has_event(TriggerEvent event) const {
     return (statement.get_integer("events") & static_cast<int>(event)) != 0;
@@ -28,9 +19,6 @@ struct Trigger {
   std::shared_ptr<const ParseTree> tree;
   ParseNode statement;
   RoutinePointer routine;
-  // The assignments of a BEFORE trigger to fields of NEW, which become part of its statement.
-  std::optional<std::vector<TriggerStep>> assignments{};
-  bool is_called = true;  // At the end of the statement, unless it has only `assignments`.
 };
 
 Trigger parse_trigger(const std::string& definition, const SqlTablePointer& table,

@@ -29,6 +29,9 @@ void TableExecutor::add_conflict_handling_step(const PrimaryKey& proposed_key) {
   }
   if (handles_conflict && conflict.existing_row_read) {
     handles_conflict = load_existing_row();
+    if (handles_conflict && !row_.run_stages(conflict.stages, context_.evaluator)) {
+      return check_proposed_row();
+    }
   }
   add_step(conflicting_key    ? conflict.update
            : handles_conflict ? conflict.operation
@@ -73,7 +76,7 @@ bool TableExecutor::load_existing_row() {
   const std::optional<std::vector<Value>> values =
       read_row({Step(plan_, plan_.conflict->existing_row_read, context_.evaluator, row_)});
   for (std::size_t index = 0; values && index < values->size(); ++index) {
-    set_entry(plan_.target.offset + index, (*values)[index]);
+    row_.set_entry(plan_.target.offset + index, (*values)[index]);
   }
   return values.has_value();
 }

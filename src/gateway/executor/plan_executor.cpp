@@ -6,6 +6,7 @@
 #include "gateway/executor/hash_join.h"
 #include "gateway/executor/locking_reads.h"
 #include "gateway/executor/row_pipeline.h"
+#include "gateway/executor/row_writer.h"
 #include "gateway/executor/trigger_queue.h"
 #include "gateway/stack_space.h"
 
@@ -74,6 +75,38 @@ bool can_commit_with_write(const Plan& plan, const Query& query) {
 
 bool has_nested_statements(const Plan& plan) { return plan.has_subqueries || plan.calls_routines; }
 
+// Returns true for a subquery with an effect that runs for each input row. A routine computes all
+// of its rows before the first is used, as in PostgreSQL.
+bool can_stream_call(const Source& source, std::size_t input_count) {
+  const RowFunction& function = *source.call->row_function;
+  return function.is_volatile && function.kind == RowFunction::Kind::kQueries &&
+         function.set_operation == RowFunction::SetOperation::kUnion &&
+         (source.is_lateral || input_count == 1);
+}
+
+// Ends a streamed query whose reader needs no more rows.
+struct EndOfStream {
+  const void* reader = nullptr;
+};
+
+// Passes the rows of `produce` to `consume`. Returns false as soon as that does.
+bool stream_rows(absl::FunctionRef<void(RowSink)> produce,
+                 absl::FunctionRef<bool(RowView)> consume) {
+  try {
+    produce([&](RowView row) {
+      if (!consume(row)) {
+        throw EndOfStream{&consume};
+      }
+    });
+  } catch (const EndOfStream& end) {
+    if (end.reader != &consume) {
+      throw;
+    }
+    return false;
+  }
+  return true;
+}
+
 class PlanExecutor final : public RowFunctionRunner {
  public:
   // `parent` runs the statement of which `plan` is a subquery.
@@ -93,6 +126,10 @@ class PlanExecutor final : public RowFunctionRunner {
     std::size_t result_bytes = 0;
     for (const Query& query : std::span(plan_.queries).first(plan_.queries.size() - 1)) {
       RowBuffer rows(query.output.columns.size());
+      if (query.is_streamed) {
+        results_.push_back(std::move(rows));
+        continue;
+      }
       run_query(query, [&](RowView row) {
         rows.add_row(row);
         check_rows(rows, "a WITH query");
@@ -104,6 +141,25 @@ class PlanExecutor final : public RowFunctionRunner {
       context_.transaction.finish_query();
     }
     const std::uint64_t row_count = run_query(plan_.get_main_query(), sink);
+    triggers_.run_calls(context_);
+    return row_count;
+  }
+
+  std::uint64_t insert_records(absl::FunctionRef<const std::vector<Value>*()> read_record) {
+    const Query& query = plan_.get_main_query();
+    std::uint64_t row_count = 0;
+    const auto consume = [&](RowView row) {
+      triggers_.add_row(query, row, context_.evaluator);
+      ++row_count;
+    };
+    RowWriter writer(query, context_, false, consume);
+    std::vector<ValueView> input(query.row_width);
+    while (const std::vector<Value>* record = read_record()) {
+      std::ranges::copy(*record, input.begin() + static_cast<std::ptrdiff_t>(query.copied_offset));
+      writer.add_input(input);
+      writer.flush_slices(kCopyBatchBytes);
+    }
+    writer.finish_rows(choose_write_mode(query));
     triggers_.run_calls(context_);
     return row_count;
   }
@@ -124,21 +180,24 @@ class PlanExecutor final : public RowFunctionRunner {
       return filter_first_branch(function, arguments, sink);
     }
     for (const RowFunction::Branch& branch : function.branches) {
-      run_branch(branch, arguments, sink);
+      run_branch(branch, arguments, function.is_volatile, sink);
     }
   }
 
  private:
-  void run_branch(const RowFunction::Branch& branch, RowView arguments, RowSink sink) {
+  // With `defers_rows`, `sink` may run further statements.
+  void run_branch(const RowFunction::Branch& branch, RowView arguments, bool defers_rows,
+                  RowSink sink) {
     ExpressionEvaluator evaluator = context_.evaluator.make_nested(arguments);
     std::vector<Value> values(branch.values.size());
-    PlanExecutor(*branch.plan, context_.replace_evaluator(evaluator), this)
-        .run_queries([&](RowView row) {
-          for (std::size_t index = 0; index < values.size(); ++index) {
-            values[index] = evaluator.evaluate_expression(*branch.values[index], row);
-          }
-          sink(std::vector<ValueView>(values.begin(), values.end()));
-        });
+    PlanExecutor executor(*branch.plan, context_.replace_evaluator(evaluator), this);
+    executor.defers_rows_ |= defers_rows;
+    executor.run_queries([&](RowView row) {
+      for (std::size_t index = 0; index < values.size(); ++index) {
+        values[index] = evaluator.evaluate_expression(*branch.values[index], row);
+      }
+      sink(std::vector<ValueView>(values.begin(), values.end()));
+    });
   }
 
   // For EXCEPT and INTERSECT.
@@ -154,12 +213,12 @@ class PlanExecutor final : public RowFunctionRunner {
     };
     boost::unordered_flat_set<std::string> keys;
     std::size_t byte_count = 0;
-    run_branch(function.branches[1], arguments, [&](RowView row) {
+    run_branch(function.branches[1], arguments, false, [&](RowView row) {
       const auto [key, is_new] = keys.insert(encode_row(row));
       check_buffer_size(byte_count += is_new ? sizeof(std::string) + key->size() : 0,
                         function.name);
     });
-    run_branch(function.branches[0], arguments, [&](RowView row) {
+    run_branch(function.branches[0], arguments, false, [&](RowView row) {
       if (keys.contains(encode_row(row)) ==
           (function.set_operation == RowFunction::SetOperation::kIntersect)) {
         sink(row);
@@ -175,37 +234,51 @@ class PlanExecutor final : public RowFunctionRunner {
     RowPipeline pipeline(query, context_.evaluator, sink);
     RowBuffer rows(query.row_width);
     if (!pipeline.is_complete() && context_.evaluator.check_predicates(query.filter, {})) {
-      rows.add_null_row();
+      std::vector<ValueView> row(query.row_width);
+      if (query.row_limit_index) {
+        row[*query.row_limit_index] = static_cast<std::int64_t>(
+            std::min<std::uint64_t>(pipeline.get_needed_row_count(), INT32_MAX));
+      }
+      rows.add_row(row);
     }
     if (query.lock_wait == LockWait::kSkip && rows.size() > 0) {
       read_unlocked_rows(query, context_, pipeline);
-      return pipeline.finish_rows();
-    }
-    for (const Source& source : query.sources) {
-      if (&source == &query.sources.back() && !query.write) {
-        join_source(query, source, rows, [&](RowView row) {
-          pipeline.add_row(row);
-          return !pipeline.is_complete();
+    } else if (query.write) {
+      write_rows(query, std::move(rows), pipeline);
+    } else {
+      std::span<const Source> sources = query.sources;
+      if (query.output.postpones_last_source) {
+        sources = sources.first(sources.size() - 1);
+        pipeline.set_row_expander([&](RowView row, absl::FunctionRef<bool(RowView)> consume) {
+          RowBuffer input(query.row_width);
+          input.add_row(row);
+          join_source(query, query.sources.back(), input, consume);
         });
-        return pipeline.finish_rows();
       }
+      join_sources(query, sources, std::move(rows), [&](RowView row) {
+        pipeline.add_row(row);
+        return !pipeline.is_complete();
+      });
+    }
+    return pipeline.finish_rows();
+  }
+
+  // `rows` has at most one row. Only the last source passes its rows on as it finds them.
+  void join_sources(const Query& query, std::span<const Source> sources, RowBuffer rows,
+                    absl::FunctionRef<bool(RowView)> consume) {
+    if (sources.empty()) {
+      return rows.size() > 0 ? void(consume(rows[0])) : void();
+    }
+    for (const Source& source : sources.first(sources.size() - 1)) {
       RowBuffer joined_rows(query.row_width);
       join_source(query, source, rows, [&](RowView row) {
         joined_rows.add_row(row);
         check_rows(joined_rows, query.write ? "the write" : "the join");
-        if (query.write && &source == &query.sources.back()) {
-          context_.transaction.check_statement_size(joined_rows.size());
-        }
         return true;
       });
       rows = std::move(joined_rows);
     }
-    if (query.write) {
-      write_rows(query, rows, pipeline);
-    } else if (rows.size() > 0) {
-      pipeline.add_row(rows[0]);
-    }
-    return pipeline.finish_rows();
+    join_source(query, sources.back(), rows, consume);
   }
 
   // `consume` returns false if it needs no more rows.
@@ -213,8 +286,10 @@ class PlanExecutor final : public RowFunctionRunner {
                    absl::FunctionRef<bool(RowView)> consume) {
     ExpressionEvaluator& evaluator = context_.evaluator;
     std::vector<bool> is_matched(source.is_outer ? inputs.size() : 0);
+    bool needs_rows = true;
     const auto consume_joined = [&](RowView row) {
-      return !evaluator.check_predicates(source.filter, row) || consume(row);
+      needs_rows = needs_rows && (!evaluator.check_predicates(source.filter, row) || consume(row));
+      return needs_rows;
     };
     const auto consume_candidate = [&](std::size_t input_index, RowView row) {
       if (!evaluator.check_predicates(source.join_filter, row)) {
@@ -253,7 +328,7 @@ class PlanExecutor final : public RowFunctionRunner {
   // A transaction cannot start a request while it passes on the rows of another one.
   void defer_rows(const Query& query, RowConsumer consume,
                   absl::FunctionRef<void(RowConsumer)> produce) {
-    if (!has_nested_statements(plan_)) {
+    if (!defers_rows_) {
       return produce(consume);
     }
     RowBuffer rows(query.row_width);
@@ -296,17 +371,19 @@ class PlanExecutor final : public RowFunctionRunner {
     executor.flush_steps(is_only_request ? Mode::kCommit : Mode::kDryRun);
   }
 
-  RowBuffer compute_call_rows(const SqlExpression& call, RowView input) {
-    std::vector<Value> arguments;
-    for (const ExpressionPointer& operand : call.operands) {
-      arguments.push_back(context_.evaluator.evaluate_expression(*operand, input));
-    }
-    RowBuffer rows(call.row_function->columns.size());
+  void run_call(const SqlExpression& call, RowView input, RowSink sink) {
+    const std::vector<Value> arguments =
+        context_.evaluator.evaluate_expressions(call.operands, input);
     run_function(*call.row_function, std::vector<ValueView>(arguments.begin(), arguments.end()),
-                 [&](RowView row) {
-                   rows.add_row(row);
-                   check_rows(rows, "a function or subquery in FROM");
-                 });
+                 sink);
+  }
+
+  RowBuffer compute_call_rows(const SqlExpression& call, RowView input) {
+    RowBuffer rows(call.row_function->columns.size());
+    run_call(call, input, [&](RowView row) {
+      rows.add_row(row);
+      check_rows(rows, "a function or subquery in FROM");
+    });
     return rows;
   }
 
@@ -316,58 +393,74 @@ class PlanExecutor final : public RowFunctionRunner {
     for (std::size_t depth = 0; depth < source.query_depth; ++depth) {
       owner = owner->parent_;
     }
+    const bool is_streamed = source.call ? can_stream_call(source, inputs.size())
+                                         : owner->plan_.queries[source.query_index].is_streamed;
     std::optional<RowBuffer> call_rows;
     std::vector<ValueView> row;
     for (std::size_t input_index = 0; input_index < inputs.size(); ++input_index) {
+      row.assign(inputs[input_index].begin(), inputs[input_index].end());
+      const auto consume_values = [&](RowView values) {
+        context_.task.yield_periodically();
+        std::ranges::copy(values, row.begin() + static_cast<std::ptrdiff_t>(source.offset));
+        return consume(input_index, row);
+      };
+      if (is_streamed) {
+        const auto produce = [&](RowSink sink) {
+          source.call ? run_call(*source.call, inputs[input_index], sink)
+                      : void(run_query(plan_.queries[source.query_index], sink));
+        };
+        if (!stream_rows(produce, consume_values)) {
+          return;
+        }
+        continue;
+      }
       if (source.call && (source.is_lateral || input_index == 0)) {
         call_rows = compute_call_rows(*source.call, inputs[input_index]);
       }
       const RowBuffer& result = call_rows ? *call_rows : owner->results_[source.query_index];
-      row.assign(inputs[input_index].begin(), inputs[input_index].end());
       for (std::size_t index = 0; index < result.size(); ++index) {
-        context_.task.yield_periodically();
-        std::ranges::copy(result[index], row.begin() + static_cast<std::ptrdiff_t>(source.offset));
-        if (!consume(input_index, row)) {
+        if (!consume_values(result[index])) {
           return;
         }
       }
     }
   }
 
-  void write_rows(const Query& query, const RowBuffer& inputs, RowPipeline& pipeline) {
-    const auto consume = [&](std::size_t /*input_index*/, RowView row) {
+  void write_rows(const Query& query, RowBuffer first_row, RowPipeline& pipeline) {
+    const auto consume = [&](RowView row) {
       triggers_.add_row(query, row, context_.evaluator);
       pipeline.add_row(row);
-      return true;
     };
-    defer_rows(query, consume,
-               [&](RowConsumer consumer) { execute_write(query, inputs, consumer); });
+    std::optional<RowWriter> writer;
+    if (query.writes_each_row) {
+      writer.emplace(query, context_, defers_rows_, consume);
+    }
+    RowBuffer inputs(query.row_width);
+    join_sources(query, query.sources, std::move(first_row), [&](RowView row) {
+      if (writer) {
+        writer->add_input(row);
+      } else {
+        inputs.add_row(row);
+        check_rows(inputs, "the write");
+        context_.transaction.check_statement_size(inputs.size());
+      }
+      return true;
+    });
+    if (!writer) {
+      writer.emplace(query, context_, defers_rows_, consume).add_inputs(std::move(inputs));
+    }
+    writer->finish_rows(choose_write_mode(query));
   }
 
-  void execute_write(const Query& query, const RowBuffer& inputs, RowConsumer consume) {
-    // An attempt that fails later would use up values of sequences.
-    context_.transaction.check_statement_size(inputs.size() * query.inserted_rows.size());
-    TableExecutor executor(*query.write, context_, inputs, consume);
-    context_.evaluator.expect_rows(inputs.size() *
-                                   std::max<std::size_t>(query.inserted_rows.size(), 1));
-    for (std::size_t index = 0; index < inputs.size(); ++index) {
-      if (query.kind != StatementKind::kInsert) {
-        executor.add_keyed_steps(index);
-      }
-      for (const ExpressionList& values : query.inserted_rows) {
-        executor.add_insertion(index, values);
-      }
-    }
-    if (!executor.has_added_step()) {
-      query.write->operation->check_constants(context_.evaluator);
-    }
-    const bool commits = context_.ends_transaction && can_commit_with_write(plan_, query);
-    executor.flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
+  [[nodiscard]] Mode choose_write_mode(const Query& query) const {
+    return context_.ends_transaction && can_commit_with_write(plan_, query) ? Mode::kCommit
+                                                                            : Mode::kDryRun;
   }
 
   const Plan& plan_;
   ExecutionContext context_;
   const PlanExecutor* parent_;
+  bool defers_rows_ = has_nested_statements(plan_);
   TriggerQueue triggers_;
   std::vector<RowBuffer> results_;  // Of the queries before the main one.
 };
@@ -411,29 +504,10 @@ std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, Ro
   return row_count;
 }
 
-std::uint64_t execute_insertions(const Plan& plan, const ExecutionContext& context,
-                                 absl::FunctionRef<bool()> read_record) {
-  const Query& query = plan.get_main_query();
-  RowBuffer inputs(query.row_width);
-  inputs.add_null_row();
-  TriggerQueue triggers;
-  const auto consume = [&](std::size_t /*input_index*/, RowView row) {
-    triggers.add_row(query, row, context.evaluator);
-    return true;
-  };
+std::uint64_t execute_copy_plan(const Plan& plan, const ExecutionContext& context,
+                                absl::FunctionRef<const std::vector<Value>*()> read_record) {
   const auto size_guard = context.transaction.set_statement_size(StatementSize::kBounded);
-  TableExecutor executor(*query.write, context, inputs, consume);
-  std::uint64_t row_count = 0;
-  for (; read_record(); ++row_count) {
-    executor.add_insertion(0, query.inserted_rows[0]);
-    if (executor.uses_slices() && executor.get_pending_bytes() >= kCopyBatchBytes) {
-      executor.flush_steps(Mode::kDryRun);
-    }
-  }
-  const bool commits =
-      context.ends_transaction && !query.write->has_gateway_checks() && query.triggers.empty();
-  executor.flush_steps(commits ? Mode::kCommit : Mode::kDryRun);
-  triggers.run_calls(context.replace_evaluator(context.evaluator));
+  const std::uint64_t row_count = PlanExecutor(plan, context).insert_records(read_record);
   if (context.ends_transaction) {
     context.transaction.commit();
   }

@@ -25,9 +25,9 @@ bool is_single_read(const Plan& plan, const ExecutionContext& context);
 
 // If the plan writes and ends its transaction, it commits before it passes a row to `sink`.
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink);
-// Runs the plan of COPY FROM. `read_record` gives the evaluator the next record as its parameters,
-// or returns false.
-std::uint64_t execute_insertions(const Plan& plan, const ExecutionContext& context,
-                                 absl::FunctionRef<bool()> read_record);
+// Runs the plan of COPY FROM. `read_record` returns the fields of the next record, which must stay
+// valid until its next call, or null.
+std::uint64_t execute_copy_plan(const Plan& plan, const ExecutionContext& context,
+                                absl::FunctionRef<const std::vector<Value>*()> read_record);
 
 }  // namespace tessdb::gateway

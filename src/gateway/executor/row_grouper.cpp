@@ -16,7 +16,8 @@ void RowGrouper::add_row(RowView row) {
   std::size_t index = find_group(row) * plan_.aggregates.size();
   for (const Aggregate& aggregate : plan_.aggregates) {
     Accumulator& accumulator = accumulators_[index++];
-    const Value value = evaluator_.evaluate_expression(*aggregate.argument, row);
+    const ValueView value =
+        evaluator_.evaluate_part(*aggregate.argument, row, &aggregate == plan_.aggregates.data());
     if (aggregate.is_distinct) {
       key_.clear();
       append_grouping_key(key_, index);
@@ -30,7 +31,7 @@ void RowGrouper::add_row(RowView row) {
       byte_count_ -= accumulator.value.get_view().get_string_size();
       accumulate_value(aggregate, value, accumulator);
       byte_count_ += aggregate.kind == AggregateKind::kArray
-                         ? sizeof(value) + value.get_view().get_string_size()
+                         ? sizeof(Value) + value.get_string_size()
                          : accumulator.value.get_view().get_string_size();
     }
   }

@@ -30,11 +30,15 @@ RowPipeline::RowPipeline(const Query& query, ExpressionEvaluator& evaluator, Row
   while (plan_.is_distinct && distinct_columns_.size() < plan_.columns.size()) {
     distinct_columns_.push_back(distinct_columns_.size());
   }
+  for (const std::size_t index : plan_.postponed_values) {
+    is_postponed_.resize(values_.size());
+    is_postponed_[index] = true;
+  }
 }
 
 void RowPipeline::add_row(RowView row) {
   if (grouper_) {
-    grouper_->add_row(row);
+    grouper_->add_row(group_row_.extend_row(row, plan_.group_stages, evaluator_));
   } else {
     add_grouped_row(row);
   }
@@ -44,7 +48,8 @@ void RowPipeline::add_grouped_row(RowView row) {
   if (plan_.windows.empty()) {
     return project_row(row);
   }
-  (window_rows_ ? *window_rows_ : window_rows_.emplace(query_.row_width)).add_row(row);
+  (window_rows_ ? *window_rows_ : window_rows_.emplace(query_.row_width))
+      .add_row(window_row_.extend_row(row, plan_.window_stages, evaluator_));
   check_buffer_size(window_rows_->get_byte_count(), "a window function");
 }
 
@@ -57,9 +62,8 @@ std::uint64_t RowPipeline::finish_rows() {
                      [this](RowView row) { project_row(row); });
   }
   sort_rows();
-  for (const std::vector<Value>& row : sorted_rows_) {
-    values_.assign(row.begin(), row.end());
-    emit_row();
+  for (auto row = sorted_rows_.begin(); row != sorted_rows_.end() && !is_complete(); ++row) {
+    emit_sorted_row(*row);
   }
   return row_count_;
 }
@@ -76,30 +80,41 @@ std::optional<std::uint64_t> RowPipeline::compute_count(const ExpressionPointer&
   return value.get_int64();
 }
 
+void RowPipeline::compute_value(std::size_t index, RowView row) {
+  const SqlExpression& value = *plan_.values[index];
+  if (value.kind == SqlExpression::Kind::kColumn) {
+    values_[index] = row[value.index];
+  } else {
+    computed_values_.resize(values_.size());
+    values_[index] = computed_values_[index] = evaluator_.evaluate_expression(value, row);
+  }
+  value_bytes_ += values_[index].get_string_size();
+  check_buffer_size(value_bytes_, "a row of the result");
+}
+
 void RowPipeline::project_row(RowView row) {
   if (is_complete()) {
     return;
   }
-  std::size_t row_bytes = 0;
+  row = sort_row_.extend_row(row, plan_.sort_stages, evaluator_);
+  value_bytes_ = 0;
   for (std::size_t index = 0; index < values_.size(); ++index) {
-    const SqlExpression& value = *plan_.values[index];
-    if (value.kind == SqlExpression::Kind::kColumn) {
-      values_[index] = row[value.index];
-    } else {
-      computed_values_.resize(values_.size());
-      values_[index] = computed_values_[index] = evaluator_.evaluate_expression(value, row);
+    if (is_postponed_.empty() || !is_postponed_[index]) {
+      compute_value(index, row);
     }
-    row_bytes += values_[index].get_string_size();
-    check_buffer_size(row_bytes, "a row of the result");
   }
   if (plan_.is_distinct && is_duplicate(distinct_columns_)) {
     return;
   }
   if (plan_.sort_keys.empty()) {
-    return emit_row();
+    return is_first_of_key() ? emit_row() : void();
   }
-  byte_count_ += get_row_bytes(sorted_rows_.emplace_back(values_.begin(), values_.end()));
-  if (sorted_rows_.size() / 2 > limit_ + offset_ && plan_.distinct_keys.empty()) {
+  std::vector<Value>& sorted_row = sorted_rows_.emplace_back(values_.begin(), values_.end());
+  if (!is_postponed_.empty()) {
+    sorted_row.insert(sorted_row.end(), row.begin(), row.end());
+  }
+  byte_count_ += get_row_bytes(sorted_row);
+  if (sorted_rows_.size() / 2 > limit_ + offset_ && plan_.distinct_keys.empty() && !expander_) {
     sort_rows();
   }
   check_buffer_size(byte_count_, "ORDER BY");
@@ -125,19 +140,39 @@ void RowPipeline::sort_rows() {
   std::ranges::stable_sort(sorted_rows_, [&](const auto& left, const auto& right) {
     return is_ordered_before(plan_.sort_keys, left, right);
   });
-  for (; sorted_rows_.size() > limit_ + offset_ && plan_.distinct_keys.empty();
+  for (; sorted_rows_.size() > limit_ + offset_ && plan_.distinct_keys.empty() && !expander_;
        sorted_rows_.pop_back()) {
     byte_count_ -= get_row_bytes(sorted_rows_.back());
   }
 }
 
-void RowPipeline::emit_row() {
-  if (!plan_.distinct_keys.empty() && is_duplicate(plan_.distinct_keys)) {
+// As in PostgreSQL, the rows that OFFSET skips are computed too.
+void RowPipeline::emit_sorted_row(const std::vector<Value>& sorted_row) {
+  const auto input_begin = sorted_row.begin() + std::ssize(values_);
+  std::copy(sorted_row.begin(), input_begin, values_.begin());
+  if (!is_first_of_key()) {
     return;
   }
+  const auto complete_row = [&](RowView row) {
+    value_bytes_ = 0;
+    for (const std::size_t index : plan_.postponed_values) {
+      compute_value(index, row);
+    }
+    emit_row();
+    return !is_complete();
+  };
+  const std::vector<ValueView> row(input_begin, sorted_row.end());
+  expander_ ? expander_(row, complete_row) : void(complete_row(row));
+}
+
+bool RowPipeline::is_first_of_key() {
+  return plan_.distinct_keys.empty() || !is_duplicate(plan_.distinct_keys);
+}
+
+void RowPipeline::emit_row() {
   if (offset_ > 0) {
     --offset_;
-  } else if (!is_complete()) {
+  } else if (row_count_ < limit_) {
     ++row_count_;
     if (query_.returns_rows) {
       sink_(RowView(values_).first(plan_.columns.size()));

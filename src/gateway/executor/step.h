@@ -49,6 +49,8 @@ struct Step : StepKeys {
   bool needs_lock = false;
   bool is_validation = false;  // The gateway has added this read, so it has a limit of its own.
 
+  // Not 0 for the steps of one execution of a write, which see the rows that it has written.
+  std::uint64_t writer_id = 0;
   ConflictKey partition_key = 0;
   ConflictKey lock_key = 0;  // Of its key, for the RowLockTable; 0 for a range.
 

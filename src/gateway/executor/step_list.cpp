@@ -68,6 +68,17 @@ void StepList::record_result(Step& step, const OperationResult& result) {
   }
 }
 
+bool StepList::depends_on_other_writer(const Step& step, std::size_t begin, std::size_t end) const {
+  return begin < end && std::ranges::any_of(step.needed, [&](ConflictKey key) {
+           const std::span<const std::uint32_t> providers = dependencies_.get_providers(key);
+           return std::any_of(std::ranges::lower_bound(providers, begin),
+                              std::ranges::lower_bound(providers, end), [&](std::uint32_t index) {
+                                return step.writer_id == 0 ||
+                                       steps_[index].writer_id != step.writer_id;
+                              });
+         });
+}
+
 std::vector<PrimaryKey> StepList::list_written_keys(ConflictKey conflict_key) const {
   std::vector<PrimaryKey> keys;
   for (const std::uint32_t index : dependencies_.get_providers(conflict_key)) {

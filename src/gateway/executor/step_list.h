@@ -38,6 +38,10 @@ class StepList {
   // Throws 54000 if the steps exceed the limits of a transaction.
   void check_size() const;
   [[nodiscard]] const DependencyIndex& get_dependencies() const { return dependencies_; }
+  // Returns true if `step` depends on one of those from `begin` to before `end` that another
+  // writer has added.
+  [[nodiscard]] bool depends_on_other_writer(const Step& step, std::size_t begin,
+                                             std::size_t end) const;
   [[nodiscard]] bool has_added_unique_entries(const SqlTable& table) const {
     return tables_with_added_entries_.contains(table.get_name());
   }

@@ -8,12 +8,21 @@ namespace tessdb::gateway {
 
 using Mode = SqlTransaction::Mode;
 
+std::uint64_t TableExecutor::create_writer_id(const TableOperation& plan) {
+  thread_local std::uint64_t last_id = 0;
+  return plan.kind == StatementKind::kSelect ? 0 : ++last_id;
+}
+
 void TableExecutor::add_keyed_steps(std::size_t input_index) {
-  load_input(input_index);
-  if (plan_.kind != StatementKind::kSelect && inputs_.size() > 1 &&
-      !selected_keys_.insert(encode_key(row_, plan_.target.offset, table_.key_columns).value())
-           .second) {
-    return;  // A join has found the row again.
+  input_index_ = input_index;
+  row_.load_row(inputs_[input_index]);
+  if (plan_.kind != StatementKind::kSelect) {
+    // Only a write that has read its rows has a key here. A join may find a row again.
+    const auto key = encode_key(row_, plan_.target.offset, table_.key_columns);
+    if ((key && !selected_keys_.insert(*key).second) ||
+        !row_.run_stages(plan_.stages, context_.evaluator)) {
+      return;
+    }
   }
   // A row is not compared with a null bound.
   for (const KeyBound& bound : {plan_.access.lower_bound, plan_.access.upper_bound}) {
@@ -33,11 +42,14 @@ void TableExecutor::add_keyed_steps(std::size_t input_index) {
   add_key_combinations(values);
 }
 
-void TableExecutor::add_insertion(std::size_t input_index, const ExpressionList& values) {
-  load_input(input_index);
+void TableExecutor::add_insertion(RowView input, const ExpressionList& values) {
+  row_.load_row(input);
   for (std::size_t index = 0; index < values.size(); ++index) {
-    set_entry(plan_.variable_offset + index,
-              context_.evaluator.evaluate_expression(*values[index], row_));
+    row_.set_entry(plan_.variable_offset + index,
+                   context_.evaluator.evaluate_expression(*values[index], row_));
+  }
+  if (!row_.run_stages(plan_.stages, context_.evaluator)) {
+    return;
   }
   evaluate_checks(plan_.proposed_row_checks, row_);
   PrimaryKey key;
@@ -159,19 +171,9 @@ void TableExecutor::scan_snapshot() {
   } while (consume_result(0, page.rows) && !page.is_last);
 }
 
-void TableExecutor::load_input(std::size_t input_index) {
-  input_index_ = input_index;
-  row_.assign(inputs_[input_index].begin(), inputs_[input_index].end());
-  entries_.resize(row_.size());
-}
-
-void TableExecutor::set_entry(std::size_t row_index, Value value) {
-  row_[row_index] = entries_[row_index] = std::move(value);
-}
-
 std::string TableExecutor::set_primary_key(const PrimaryKey& key) {
   for (std::size_t index = 0; index < key.size(); ++index) {
-    set_entry(plan_.target.offset + table_.key_columns[index], key[index]);
+    row_.set_entry(plan_.target.offset + table_.key_columns[index], key[index]);
   }
   return encode_key(row_, plan_.target.offset, table_.key_columns).value_or("");
 }
@@ -189,11 +191,12 @@ void TableExecutor::add_step(const TemplatePointer& operation) {
   if (slices_ != nullptr) {
     return slices_->add_step(batch_ ? *batch_ : batch_.emplace(slices_->create_batch()), step);
   }
+  step.writer_id = writer_id_;
   steps_.push_back(std::move(step));
   if (avoids_leases_) {
     steps_.back().lease_mode = LeaseMode::kNone;
   }
-  context_.transaction.check_statement_size(steps_.size(), byte_count_);
+  context_.transaction.check_statement_size(++step_count_, byte_count_);
   check_transaction_size(steps_.size(), byte_count_);
 }
 
@@ -271,7 +274,7 @@ void TableExecutor::add_key_combinations(std::span<const std::vector<Value>> val
       (access.kind == KeyKind::kUnique ? plan_.variable_offset : plan_.target.offset) +
       access.key_columns[access.key_columns.size() - values.size()].column_index;
   for (const Value& value : values.front()) {
-    row_[row_index] = value;
+    row_.set_view(row_index, value);
     add_key_combinations(values.subspan(1));
   }
 }
@@ -320,6 +323,9 @@ std::optional<std::vector<Value>> TableExecutor::read_row(std::vector<Step> step
     }
   };
   if (slices_ == nullptr) {
+    for (Step& step : steps) {
+      step.writer_id = writer_id_;
+    }
     context_.transaction.execute_steps(std::move(steps), Mode::kDryRun, read_values);
     return values;
   }

@@ -5,6 +5,7 @@
 
 #include "gateway/executor/row_buffer.h"
 #include "gateway/executor/sql_transaction.h"
+#include "gateway/executor/staged_row.h"
 #include "gateway/planner/plan.h"
 
 namespace tessdb::gateway {
@@ -56,8 +57,9 @@ class TableExecutor {
   void disable_tracking() { is_tracked_ = false; }
   // For SELECT, UPDATE and DELETE.
   void add_keyed_steps(std::size_t input_index);
-  // `values` are all columns of the row.
-  void add_insertion(std::size_t input_index, const ExpressionList& values);
+  // `values` are all columns of the row, and refer to `input`. The results belong to the first of
+  // the executor's inputs.
+  void add_insertion(RowView input, const ExpressionList& values);
   [[nodiscard]] bool has_added_step() const { return byte_count_ > 0; }
   [[nodiscard]] std::size_t get_pending_bytes() const {
     return batch_ ? batch_->operations->get_byte_count() : 0;
@@ -68,11 +70,11 @@ class TableExecutor {
   void scan_snapshot();
 
  private:
+  // For Step::writer_id.
+  static std::uint64_t create_writer_id(const TableOperation& plan);
   void flush_batch();
   // For steps by primary key.
   void lease_selected_rows();
-  void load_input(std::size_t input_index);
-  void set_entry(std::size_t row_index, Value value);
   // Returns the encoding of `key`.
   std::string set_primary_key(const PrimaryKey& key);
   void add_step(const TemplatePointer& operation);
@@ -98,20 +100,21 @@ class TableExecutor {
   const RowBuffer& inputs_;
   RowConsumer consume_;
   SlicedTables* slices_;
+  std::uint64_t writer_id_ = create_writer_id(plan_);
   bool requires_order_ = false;
   bool locks_rows_ = false;
   bool avoids_leases_ = false;
   bool is_tracked_ = true;
 
   std::size_t input_index_ = 0;
-  std::vector<ValueView> row_;  // The current input, with the key and the variables.
-  std::vector<Value> entries_;  // Owns the values that set_entry stores in `row_`.
+  StagedRow row_;  // The current input, with the key and the variables.
   std::vector<ValueView> result_row_;
   std::vector<ValueView> result_values_;
 
   std::vector<Step> steps_;                   // Not executed yet.
   std::optional<SlicedTables::Batch> batch_;  // In place of `steps_`, for `slices_`.
   std::deque<std::size_t> step_inputs_;
+  std::size_t step_count_ = 0;  // With the flushed ones, like `byte_count_`.
   std::size_t byte_count_ = 0;
   std::set<std::string> selected_keys_;
   std::vector<ConflictKey> read_rows_;  // To lock.

@@ -132,7 +132,8 @@ class WindowEvaluator {
       evaluator_.get_session().yield_periodically();
       for (std::size_t index = 0; index < accumulators_.size(); ++index) {
         const Aggregate& aggregate = call_.aggregates[index];
-        if (const Value value = evaluate_at(aggregate.argument, accumulated_.end);
+        if (const ValueView value = evaluator_.evaluate_part(
+                *aggregate.argument, rows_[order_[accumulated_.end]], index == 0);
             !value.is_null()) {
           RowGrouper::accumulate_value(aggregate, value, accumulators_[index]);
         }

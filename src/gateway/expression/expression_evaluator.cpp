@@ -179,10 +179,12 @@ ValueView ExpressionEvaluator::evaluate_call(const SqlExpression& node, RowView 
   const auto mode = static_cast<CallMode>(node.index);
   std::vector<Value> values;
   std::size_t byte_count = 0;
+  bool has_second_row = false;
   function_runner_->run_function(function, arguments, [&](RowView row) {
+    // The error waits for the end of the request, because its statement may defer it.
     if (mode == CallMode::kValue && !values.empty()) {
-      throw SqlError(sqlstate::kCardinalityViolation,
-                     "more than one row returned by a subquery used as an expression");
+      has_second_row = true;
+      return;
     }
     byte_count += values.emplace_back(mode == CallMode::kExists ? ValueView() : row[0])
                       .get_view()
@@ -190,6 +192,10 @@ ValueView ExpressionEvaluator::evaluate_call(const SqlExpression& node, RowView 
     check_array_size(values.size());
     check_value_size(byte_count);
   });
+  if (has_second_row) {
+    throw SqlError(sqlstate::kCardinalityViolation,
+                   "more than one row returned by a subquery used as an expression");
+  }
   Value result = mode == CallMode::kExists  ? Value(!values.empty())
                  : mode == CallMode::kArray ? make_array(values)
                  : values.empty()           ? Value()

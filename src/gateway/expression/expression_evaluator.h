@@ -55,6 +55,8 @@ class ExpressionEvaluator {
   // For expressions that may be parts of one, such as the operands of a call: a volatile call that
   // several of them contain runs once.
   std::vector<Value> evaluate_expressions(const ExpressionList& expressions, RowView row);
+  // Likewise, one at a time. The result is valid until the next call.
+  ValueView evaluate_part(const SqlExpression& expression, RowView row, bool is_first);
   // Likewise. Returns true if no predicate is false or null.
   bool check_predicates(const ExpressionList& predicates, RowView row);
   [[nodiscard]] std::span<const Value> get_parameters() const { return parameters_; }
@@ -77,8 +79,6 @@ class ExpressionEvaluator {
     std::size_t count = 0;
   };
 
-  // Keeps the values of volatile calls, unless `is_first`.
-  ValueView evaluate_part(const SqlExpression& expression, RowView row, bool is_first);
   ValueView evaluate_node(const SqlExpression& node);
   ValueView evaluate_operator(const SqlExpression& node);
   ValueView evaluate_logical(const SqlExpression& node);

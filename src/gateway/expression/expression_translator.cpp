@@ -272,9 +272,7 @@ ExpressionPointer ExpressionTranslator::translate_list_operator(const ParseNode&
       std::ranges::count(rows, "RowExpr", &ParseNode::get_type) == std::ssize(rows)) {
     ExpressionList matches;
     for (const ParseNode& row : rows) {
-      if (matches.emplace_back(compare_rows("=", node["lexpr"], row))->is_volatile) {
-        throw_unsupported("a volatile value in a row of IN");
-      }
+      matches.push_back(compare_rows("=", node["lexpr"], row));
     }
     return negate_if(name != "=", reduce_operands(Opcode::kOr, kBool, matches));
   }

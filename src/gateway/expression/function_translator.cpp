@@ -264,8 +264,7 @@ ExpressionPointer ExpressionTranslator::translate_aggregate(
     throw_unsupported(name + " of an enum");
   }
   const bool is_distinct = static_cast<bool>(node["agg_distinct"]);
-  if (value->type == kInterval && kind == AggregateKind::kSum && !is_distinct &&
-      !value->is_volatile) {
+  if (value->type == kInterval && kind == AggregateKind::kSum && !is_distinct) {
     ExpressionList sums;
     for (const int part_index : {0, 1, 2}) {
       const ExpressionPointer part =
@@ -279,9 +278,6 @@ ExpressionPointer ExpressionTranslator::translate_aggregate(
                                "/", sum, add_aggregate(AggregateKind::kCount, false, length, name));
   }
   if (name == "avg") {
-    if (value->is_volatile) {
-      throw_unsupported("avg of a volatile value");
-    }
     const SqlType type = value->type.is_float() ? kFloat8 : kNumeric;
     const ExpressionPointer sum = add_aggregate(
         kind, is_distinct, value->type == kFloat4 ? relabel_type(value, kFloat8) : value, name);

@@ -177,6 +177,19 @@ bool contains_json_value(const JsonValue& whole, const JsonValue& part, std::siz
   });
 }
 
+// The members of a jsonb object are sorted.
+bool is_equal_json_value(const JsonValue& left, const JsonValue& right) {
+  return left.key == right.key && get_json_type_name(left) == get_json_type_name(right) &&
+         (get_json_type_name(left) == "number" ? compare_decimals(left.text, right.text) == 0
+                                               : left.text == right.text) &&
+         std::ranges::equal(left.children, right.children, is_equal_json_value);
+}
+
+Value test_json_equality(const ScalarCall& call) {
+  return is_equal_json_value(JsonValue::parse_text(call.get_text(0)),
+                             JsonValue::parse_text(call.get_text(1)));
+}
+
 template <std::size_t kWholeIndex>
 Value test_json_containment(const ScalarCall& call) {
   const JsonValue whole = JsonValue::parse_text(call.get_text(kWholeIndex));
@@ -232,6 +245,7 @@ std::vector<ScalarFunction> list_json_functions() {
       {"#>>", kText, {kJsonb, texts}, select_json_path<true>},
       {"@>", kBool, {kJsonb, kJsonb}, test_json_containment<0>},
       {"<@", kBool, {kJsonb, kJsonb}, test_json_containment<1>},
+      {"$equal_json", kBool, {kJsonb, kJsonb}, test_json_equality},
       {"-", kJsonb, {kJsonb, kText}, remove_json_key},
       {"jsonb_set", kJsonb, {kJsonb, texts, kJsonb}, set_json_path},
       {"jsonb_set", kJsonb, {kJsonb, texts, kJsonb, kBool}, set_json_path},

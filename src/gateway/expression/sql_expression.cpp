@@ -73,7 +73,7 @@ bool SqlExpression::has_volatile_root() const {
 }
 
 bool SqlExpression::is_pushable(SourceSet source) const {
-  return (function_sources & source) == 0 && !is_volatile &&
+  return (function_sources & source) == 0 && !has_effect &&
          (sources == 0 || depth + kReservedDepth < kMaxExpressionDepth);
 }
 

@@ -42,7 +42,7 @@ ExpressionPointer convert_long_list(const ExpressionPointer& conjunct) {
 
 ExpressionPointer add_ordinality(const SqlExpression& call) {
   RowFunction function = *call.row_function;
-  if (function.kind != RowFunction::Kind::kUnnest || call.operands[0]->is_volatile) {
+  if (function.kind != RowFunction::Kind::kUnnest) {
     throw_unsupported("WITH ORDINALITY of a function other than unnest");
   }
   function.columns.push_back({"ordinality", SqlTypeId::kInt8});
@@ -127,6 +127,7 @@ NamedValues FromClause::add_call(const ExpressionPointer& call, bool follows_all
       {.alias = call->row_function->name, .call = call, .is_lateral = required_sources != 0},
       call->row_function->columns);
   items_.back().required_sources = required_sources;
+  items_.back().is_in_select_list = follows_all;
   return columns;
 }
 
@@ -309,17 +310,36 @@ void FromClause::add_condition(const ParseNode& where_clause) {
 
 AccessPath FromClause::choose_path(const Item& item, SourceSet known_sources) const {
   if (!item.builder) {
-    return {.rank = kQueryResultRank};
+    return {.rank = item.source.is_lateral && item.source.call->has_effect
+                        ? rank_volatile_call(item, known_sources)
+                        : kQueryResultRank};
   }
   return choose_access_path(item.builder->result.target,
                             item.source.is_outer ? item.outer_conjuncts : conjuncts_, known_sources,
                             state_.policy);
 }
 
+// It precedes only a table whose key it computes.
+int FromClause::rank_volatile_call(const Item& item, SourceSet known_sources) const {
+  const bool provides_key = std::ranges::any_of(items_, [&](const Item& other) {
+    return other.builder && (other.bit & known_sources) == 0 &&
+           !choose_path(other, known_sources).has_key() &&
+           choose_path(other, known_sources | item.bit).has_key();
+  });
+  return provides_key ? 1 : -1;
+}
+
 // Always takes the source with the best key next. A left join stays after all that precede it.
 void FromClause::plan_joins() {
+  // As in PostgreSQL, the other conditions are tested first.
+  const auto postpone_effects = [](ExpressionList& conjuncts) {
+    std::stable_partition(conjuncts.begin(), conjuncts.end(),
+                          std::not_fn(&SqlExpression::has_effect));
+  };
+  postpone_effects(conjuncts_);
   SourceSet inner_sources = 0;
-  for (const Item& item : items_) {
+  for (Item& item : items_) {
+    postpone_effects(item.outer_conjuncts);
     inner_sources |= item.source.is_outer ? 0 : item.bit;
   }
   // Such a table can only come first.
@@ -362,7 +382,9 @@ void FromClause::plan_joins() {
       }
     }
     known_sources |= next->bit;
-    assign_conjuncts(*next, known_sources, next + 1 == items_.end());
+    assign_conjuncts(*next, known_sources,
+                     std::all_of(next + 1, items_.end(),
+                                 [](const Item& item) { return item.is_in_select_list; }));
   }
 }
 

@@ -59,6 +59,7 @@ class FromClause {
     ExpressionList outer_conjuncts{};  // The ON clause of a left join.
     SourceSet required_sources = 0;    // They must precede it.
     ExpressionList conjuncts{};        // Those that are assigned to it.
+    bool is_in_select_list = false;
   };
 
   SourceSet allocate_source();
@@ -75,6 +76,8 @@ class FromClause {
   ExpressionPointer merge_columns(const std::vector<std::string>& names, std::size_t left_begin,
                                   std::size_t right_begin);
   [[nodiscard]] AccessPath choose_path(const Item& item, SourceSet known_sources) const;
+  // `item` is a function that must run only for the rows that the other sources let pass.
+  [[nodiscard]] int rank_volatile_call(const Item& item, SourceSet known_sources) const;
   void assign_conjuncts(Item& item, SourceSet known_sources, bool is_last);
   static void add_read_by_key(Item& item);
 

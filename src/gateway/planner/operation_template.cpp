@@ -35,6 +35,12 @@ bool is_folded_constant(const SqlExpression& value) {
          });
 }
 
+// Returns true if `error` depends only on the data, and has left no unfinished request.
+bool is_deferrable(const SqlError& error) {
+  return error.is_data_exception() || error.is_raised || error.code.starts_with("P0") ||
+         error.code == sqlstate::kCardinalityViolation;
+}
+
 bool has_constant_operand(const SqlExpression& condition) {
   return (condition.is_operator(Opcode::kAnd) || condition.is_operator(Opcode::kOr) ||
           condition.is_operator(Opcode::kNot)) &&
@@ -79,7 +85,7 @@ std::vector<Value> OperationTemplate::compute_arguments(
     try {
       values.push_back(branch ? Value() : evaluator.evaluate_expression(*argument.value, row));
     } catch (const SqlError& error) {
-      if (!argument.defers_error || !error.is_data_exception()) {
+      if (!argument.defers_error || !is_deferrable(error)) {
         throw;
       }
       if (!deferred) {
@@ -218,7 +224,10 @@ void TemplateBuilder::append_nodes(const ExpressionPointer& value, Opcode column
     return nodes.push_back({column_opcode, 0, value->value});
   }
   if (value->sources == 0 || value->kind != Kind::kOperator) {
-    return nodes.push_back({Opcode::kParameter, find_argument(value, branch)});
+    const std::uint32_t index = find_argument(value, branch);
+    // A subquery or a function fails only if a row needs its value.
+    result_.arguments[index].defers_error |= value->has_call;
+    return nodes.push_back({Opcode::kParameter, index});
   }
   const ExpressionList& operands = value->operands;
   append_nodes(operands[0], column_opcode, branch, nodes);

@@ -28,7 +28,8 @@ bool is_sole_call(const Plan& plan) {
   const OutputPlan& output = query.output;
   if (plan.queries.size() > 1 || query.write || query.sources.size() > 1 ||
       output.combines_rows() || output.is_distinct || output.limit || output.offset ||
-      !query.filter.empty() || !std::ranges::all_of(output.values, is_result_part)) {
+      !query.filter.empty() || !output.sort_stages.empty() ||
+      !std::ranges::all_of(output.values, is_result_part)) {
     return false;
   }
   if (query.sources.empty()) {

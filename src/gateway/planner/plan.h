@@ -17,6 +17,10 @@ struct OutputPlan {
   std::vector<OutputColumn> columns;
   ExpressionList values;  // Those of `columns`, and then other sort keys.
   bool is_grouped = false;
+  // These compute each volatile key once: before grouping, before the windows and before `values`.
+  RowStages group_stages;
+  RowStages window_stages;
+  RowStages sort_stages;
   ExpressionList group_keys;
   std::vector<Aggregate> aggregates;
   ExpressionList group_filter;  // HAVING.
@@ -24,8 +28,11 @@ struct OutputPlan {
   bool is_distinct = false;
   std::vector<std::size_t> distinct_keys;  // The indexes of the values of DISTINCT ON.
   std::vector<SortKey> sort_keys;
-  bool is_presorted = false;  // The only source has the order of `sort_keys`.
-  ExpressionPointer limit;    // Null if absent, like `offset`.
+  // The indexes of the values that are computed after the sort, for the rows that are needed.
+  std::vector<std::size_t> postponed_values;
+  bool postpones_last_source = false;  // Likewise for a set-returning function of the select list.
+  bool is_presorted = false;           // The only source has the order of `sort_keys`.
+  ExpressionPointer limit;             // Null if absent, like `offset`.
   ExpressionPointer offset;
 };
 
@@ -72,10 +79,18 @@ struct Query {
   std::vector<Source> sources;
   bool locks_rows = false;  // FOR UPDATE.
   LockWait lock_wait = LockWait::kBlock;
-  // For LockWait::kSkip: the entry of the row that limits the rows of each key of the source.
+  // For LockWait::kSkip or a volatile LIMIT or OFFSET: the entry of the row that limits the rows of
+  // each key of the source.
   std::optional<std::size_t> row_limit_index;
   std::optional<TableOperation> write;
   std::vector<ExpressionList> inserted_rows;  // All columns of each row.
+  std::size_t copied_offset = 0;              // For COPY FROM: the entry of the first field.
+  bool has_effect = false;                    // One of its expressions has.
+  // A volatile function could tell the difference if several rows were computed before their
+  // writes.
+  bool writes_each_row = false;
+  // It runs as the only source of the next query, which decides how many of its rows are computed.
+  bool is_streamed = false;
   // Calls of routines for each written row, which run at the end of the statement.
   std::vector<TriggerCall> triggers;
   bool returns_rows = false;
@@ -85,7 +100,7 @@ struct Query {
 // A serial column whose values COPY FROM supplies.
 struct CopiedSequence {
   std::string column;
-  std::size_t parameter_index = 0;
+  std::size_t field_index = 0;
 };
 
 // A translated statement. Only its cached program changes.
@@ -121,8 +136,8 @@ struct Plan {
 // Returns true for the statements that plan_statement accepts.
 bool is_plannable(const ParseNode& statement);
 
-// Errors throw SqlError. For COPY FROM, the plan is an INSERT of one row whose parameters are the
-// fields; for COPY TO, it is a SELECT. A `row_limit` other than 0 is the LIMIT of a SELECT that
+// Errors throw SqlError. For COPY FROM, the plan is an INSERT whose parameter types are those of
+// the fields; for COPY TO, it is a SELECT. A `row_limit` other than 0 is the LIMIT of a SELECT that
 // has none.
 std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const SchemaCache& schema,
                                            TranslationContext context,

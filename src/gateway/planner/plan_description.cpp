@@ -74,7 +74,8 @@ std::vector<std::string> describe_query(const Query& query, const Plan& plan) {
     add_line_if(!source.join_filter.empty() || !source.filter.empty(), "Filter in the gateway");
   }
   if (query.write) {
-    lines.push_back(describe_operation(*query.write));
+    lines.push_back(describe_operation(*query.write) +
+                    (query.writes_each_row ? ", one row at a time" : ""));
   }
   const auto is_foreign_key = [](const TriggerCall& trigger) { return !trigger.condition; };
   add_line_if(std::ranges::any_of(query.triggers, is_foreign_key), "Enforce foreign keys");

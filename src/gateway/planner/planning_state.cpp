@@ -2,6 +2,7 @@
 
 #include "gateway/expression/row_function.h"
 #include "gateway/memory_growth.h"
+#include "gateway/planner/query_effects.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
 
@@ -39,6 +40,21 @@ ExpressionList reference_output_columns(const Plan& plan) {
   return values;
 }
 
+bool has_plan_effect(const Plan& plan) {
+  return std::ranges::any_of(plan.queries, &Query::has_effect);
+}
+
+// As in PostgreSQL, EXISTS does not compute a select list on which no row depends.
+void discard_output_values(const ParseNode& select, OutputPlan& output) {
+  if (select["larg"] || output.combines_rows() || output.offset || output.postpones_last_source) {
+    return;
+  }
+  for (ExpressionPointer& value : output.values) {
+    value = make_literal({}, value->type);
+  }
+  output.sort_stages.clear();
+}
+
 }  // namespace
 
 void PlanningState::plan_queries(const ParseNode& statement, std::uint32_t row_limit,
@@ -47,7 +63,12 @@ void PlanningState::plan_queries(const ParseNode& statement, std::uint32_t row_l
   Query query =
       QueryPlanner(*this, true, row_limit).plan_query(statement, std::move(expected_types));
   plan.queries.push_back(std::move(query));
+  std::vector<std::size_t> reference_counts(plan.queries.size());
+  for (const auto& [reader_index, query_index] : query_references) {
+    ++reference_counts[query_index];
+  }
   clear_unused_queries();
+  analyze_effects(plan, reference_counts, schema);
   if (allows_range_writes()) {
     plan.add_fallback(AccessPolicy::kRangeWrite);
   }
@@ -100,9 +121,9 @@ bool PlanningState::allows_range_writes() const {
          });
 }
 
-std::shared_ptr<const Plan> PlanningState::plan_nested(const ParseNode& select, OuterScope& outer,
-                                                       std::uint32_t row_limit,
-                                                       std::vector<SqlType> expected_types) {
+std::shared_ptr<Plan> PlanningState::plan_nested(const ParseNode& select, OuterScope& outer,
+                                                 std::uint32_t row_limit,
+                                                 std::vector<SqlType> expected_types) {
   if (depth_ == kMaxSubqueryDepth) {
     throw SqlError(sqlstate::kStatementTooComplex, "subqueries are nested more than {} deep",
                    kMaxSubqueryDepth);
@@ -151,12 +172,15 @@ ExpressionPointer PlanningState::plan_subquery(const ParseNode& select, const Na
                                                CallMode mode) {
   OuterScope scope{outer};
   // A second row is an error for a value.
-  const std::shared_ptr<const Plan> nested = plan_nested(select, scope,
-                                                         mode == CallMode::kExists  ? 1
-                                                         : mode == CallMode::kValue ? 2
-                                                                                    : 0);
+  const std::shared_ptr<Plan> nested = plan_nested(select, scope,
+                                                   mode == CallMode::kExists  ? 1
+                                                   : mode == CallMode::kValue ? 2
+                                                                              : 0);
   RowFunction function{RowFunction::Kind::kQueries, "subquery",
-                       nested->get_main_query().output.columns};
+                       nested->get_main_query().output.columns, has_plan_effect(*nested)};
+  if (mode == CallMode::kExists && function.is_volatile) {
+    discard_output_values(select, nested->queries.back().output);
+  }
   if (function.columns.empty() && mode != CallMode::kExists) {
     throw_unsupported("a subquery without columns");
   }
@@ -178,6 +202,7 @@ ExpressionPointer PlanningState::plan_union(const ParseNode& select, const NameS
   std::vector<SqlType> first_types;
   for (const ParseNode& operand : list_union_operands(select)) {
     const std::shared_ptr<const Plan> nested = plan_nested(operand, scope, 0, first_types);
+    function.is_volatile |= has_plan_effect(*nested);
     const ExpressionList& values =
         function.branches
             .emplace_back(RowFunction::Branch{nested, reference_output_columns(*nested)})

@@ -53,9 +53,9 @@ class PlanningState final : public SubqueryPlanner {
   void plan_with_queries(const ParseNode& clause);
   void clear_unused_queries();
   [[nodiscard]] bool allows_range_writes() const;
-  std::shared_ptr<const Plan> plan_nested(const ParseNode& select, OuterScope& outer,
-                                          std::uint32_t row_limit,
-                                          std::vector<SqlType> expected_types = {});
+  std::shared_ptr<Plan> plan_nested(const ParseNode& select, OuterScope& outer,
+                                    std::uint32_t row_limit,
+                                    std::vector<SqlType> expected_types = {});
 
   std::size_t depth_ = 0;
   std::vector<SqlTablePointer>

@@ -109,7 +109,9 @@ ExpressionPointer QueryPlanner::translate_set_function(const ParseNode& node) {
   if (std::exchange(has_set_function_, true) || call->row_function->columns.size() > 1) {
     throw_unsupported("more than one set in the select list");
   }
-  return from_.add_call(call, true)[0].value;
+  const ExpressionPointer value = from_.add_call(call, true)[0].value;
+  set_source_ = value->sources == 1 ? 0 : value->sources;  // The first source follows no other.
+  return value;
 }
 
 // CALL returns the output parameters of its procedure.
@@ -168,7 +170,7 @@ void QueryPlanner::pad_output_values() {
 void QueryPlanner::push_down_output(TableOperationBuilder& builder) {
   for (ExpressionPointer& value : output_.values) {
     if (value->kind != SqlExpression::Kind::kColumn && !value->has_call &&
-        value->type.is_storable() &&
+        (value->sources & kVariableSource) == 0 && value->type.is_storable() &&
         !(value->kind == SqlExpression::Kind::kLiteral && value->value.is_null()) &&
         value->is_pushable(builder.result.target.source)) {
       const std::size_t row_index = scope_.allocate_entries(1);

@@ -53,16 +53,22 @@ class QueryPlanner {
   void translate_inserted_rows(const ParseNode& statement, const SqlTable& table);
   void add_inserted_row(const SqlTable& table, const std::vector<std::uint16_t>& columns,
                         const ExpressionList& values);
+  void add_insertion_stages(TableOperationBuilder& builder);
   void translate_conflict_clause(const ParseNode& clause, TableOperationBuilder& builder);
+  // Returns the assignments after the triggers, with those of generated columns.
   std::vector<ColumnAssignment> translate_assignments(const std::vector<ParseNode>& targets,
-                                                      TableOperationBuilder& builder);
+                                                      TableOperationBuilder& builder,
+                                                      RowStages& stages);
+  void assign_targets(const std::vector<ParseNode>& targets, const SqlTable& table,
+                      ExpressionList& row);
   void check_expiry_assignment(const SqlTable& table, std::uint16_t column_index) const;
   void translate_returning(const ParseNode& statement);
   void check_generated_column(const SqlTable& table, std::uint16_t column_index) const;
   ExpressionPointer translate_generated_value(const SqlTable& table, std::uint16_t column_index,
                                               const ExpressionList& row);
-  void assign_generated_columns(const TableReference& target,
-                                std::vector<ColumnAssignment>& assignments);
+  // Returns the generated columns whose values can differ between `rows`.
+  std::vector<ColumnAssignment> list_generated_changes(const SqlTable& table,
+                                                       const TriggerPlanner::Rows& rows);
   void add_foreign_key_triggers(TableOperationBuilder& builder);
   void add_gateway_checks(TableOperationBuilder& builder);
   void finish_write(TableOperationBuilder builder);
@@ -72,6 +78,7 @@ class QueryPlanner {
   std::uint32_t row_limit_;
   bool overrides_identity_ = false;
   bool has_set_function_ = false;  // In the select list.
+  SourceSet set_source_ = 0;       // As for postpone_output_values.
   std::vector<SqlType> expected_types_;
   NameScope scope_{state_.outer_scope};
   ExpressionTranslator translator_{state_.context, scope_, &state_};

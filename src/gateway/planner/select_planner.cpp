@@ -1,6 +1,7 @@
 // The members of QueryPlanner that plan SELECT.
 
 #include "gateway/expression/row_function.h"
+#include "gateway/planner/output_stages.h"
 #include "gateway/planner/query_planner.h"
 #include "gateway/sql_error.h"
 
@@ -27,6 +28,11 @@ bool contains_aggregate(const ExpressionPointer& value) {
 
 ExpressionList::const_iterator find_expression(const ExpressionList& values,
                                                const ExpressionPointer& value) {
+  // Equal volatile expressions have different values.
+  if (const auto identical = std::ranges::find(values, value);
+      value->is_volatile && identical != values.end()) {
+    return identical;
+  }
   return std::ranges::find_if(values, [&](const ExpressionPointer& candidate) {
     return is_same_expression(*candidate, *value);
   });
@@ -159,7 +165,10 @@ void QueryPlanner::finish_select() {
       needed_values.push_back(aggregate.argument);
     }
   }
+  store_volatile_keys(output_, scope_);
+  std::ranges::transform(output_.sort_stages, std::back_inserter(needed_values), &RowStage::value);
   pad_output_values();
+  postpone_output_values(output_, query_.lock_wait == LockWait::kSkip ? 0 : set_source_);
   from_.plan_joins();
   if (TableOperationBuilder* read = from_.find_single_read();
       read != nullptr && !output_.combines_rows()) {
@@ -343,7 +352,8 @@ void QueryPlanner::push_down_order(TableOperationBuilder& builder) {
     return;
   }
   output_.is_presorted = !access.has_several_keys();
-  if (output_.limit && query_.lock_wait == LockWait::kSkip) {
+  if (output_.limit && (query_.lock_wait == LockWait::kSkip || output_.limit->is_volatile ||
+                        (output_.offset && output_.offset->is_volatile))) {
     query_.row_limit_index = scope_.allocate_entries(1);
     builder.row_limit = make_column(kVariableSource, *query_.row_limit_index, SqlTypeId::kInt8);
   } else if (output_.limit) {

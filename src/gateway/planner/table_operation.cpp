@@ -200,7 +200,8 @@ class TemplateFactory {
 
 bool needs_existing_row(const TableOperationBuilder& operation_builder) {
   const SourceSet source = operation_builder.result.target.source;
-  return (operation_builder.conflict_filter &&
+  return !operation_builder.result.conflict->stages.empty() ||
+         (operation_builder.conflict_filter &&
           !operation_builder.conflict_filter->is_pushable(source)) ||
          std::ranges::any_of(operation_builder.conflict_assignments,
                              [&](const ColumnAssignment& assignment) {

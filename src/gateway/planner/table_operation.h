@@ -2,6 +2,7 @@
 
 #include "gateway/planner/access_path.h"
 #include "gateway/planner/operation_template.h"
+#include "gateway/planner/row_stages.h"
 
 namespace tessdb::gateway {
 
@@ -27,6 +28,7 @@ struct ConflictHandling {
   bool handles_primary_key = false;
   // Reads the existing row, if the gateway must compute a value from it.
   TemplatePointer existing_row_read;
+  RowStages stages;                  // Of DO UPDATE. They run if that read finds a row.
   std::vector<GatewayCheck> checks;  // All of the table's, for the proposed row.
 };
 
@@ -43,6 +45,9 @@ struct TableOperation {
   TableReference target;
   std::size_t variable_offset = 0;
   AccessPath access;
+  // For a write: its volatile values, BEFORE triggers and generated columns. They run for each
+  // inserted row, or for each row that the sources of its query have read.
+  RowStages stages;
   TemplatePointer operation;
   std::vector<std::uint32_t> result_indexes;  // Where each returned value is stored in the row.
   // For a write that returns no values: a read with the same result. It validates the row count

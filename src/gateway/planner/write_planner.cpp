@@ -14,6 +14,9 @@
 namespace tessdb::gateway {
 namespace {
 
+constexpr const char* kKeyUpdateFeature = "UPDATE of a primary key column";
+constexpr const char* kReferencedUpdateFeature = "UPDATE of a column that a FOREIGN KEY references";
+
 std::vector<std::string> get_target_names(const std::vector<ParseNode>& targets) {
   std::vector<std::string> names;
   for (const ParseNode& target : targets) {
@@ -23,11 +26,12 @@ std::vector<std::string> get_target_names(const std::vector<ParseNode>& targets)
   return names;
 }
 
-// Each column is evaluated by itself, so it would get another value.
-void reject_volatile_generation(const SqlExpression& value) {
-  if (value.is_volatile) {
-    throw_unsupported("a generated column that uses a volatile value of another column");
+ExpressionList list_stored_values(const TableReference& target) {
+  ExpressionList values;
+  for (std::size_t index = 0; index < target.table->columns.size(); ++index) {
+    values.push_back(target.reference_value(index));
   }
+  return values;
 }
 
 bool is_default(const ParseNode& node) { return node.get_type() == "SetToDefault"; }
@@ -129,6 +133,7 @@ void QueryPlanner::plan_insert(const ParseNode& statement) {
   overrides_identity_ = statement.get_text("override") == "OVERRIDING_SYSTEM_VALUE";
   TableOperationBuilder builder = start_insertion(statement["relation"]);
   translate_inserted_rows(statement, *builder.result.target.table);
+  add_insertion_stages(builder);
   from_.declare_table(builder.result.target, statement["relation"]);
   translate_returning(statement);
   if (const ParseNode clause = statement["onConflictClause"]) {
@@ -148,6 +153,7 @@ void QueryPlanner::plan_copy_from(const ParseNode& statement) {
   ExpressionList values;
   std::vector<SqlType>& types = state_.context.parameter_types;
   types.clear();
+  query_.copied_offset = scope_.allocate_entries(columns.size());
   for (const std::uint16_t column_index : columns) {
     const SqlType type = table.columns[column_index].type;
     types.push_back(type.get_category() == TypeCategory::kString ? SqlTypeId::kText
@@ -155,9 +161,11 @@ void QueryPlanner::plan_copy_from(const ParseNode& statement) {
     if (type.is_integer() && has_sequence(table.get_schema().columns[column_index])) {
       state_.plan.copied_sequences.push_back({table.columns[column_index].name, values.size()});
     }
-    values.push_back(make_parameter(values.size(), types.back()));
+    values.push_back(
+        make_column(kVariableSource, query_.copied_offset + values.size(), types.back()));
   }
   add_inserted_row(table, columns, values);
+  add_insertion_stages(builder);
   finish_write(std::move(builder));
 }
 
@@ -244,13 +252,32 @@ void QueryPlanner::add_inserted_row(const SqlTable& table,
     }
     row[index] = row[index] ? row[index] : defaults_[index];
   }
-  triggers_.change_inserted_row(row);
-  for (const std::uint16_t index : table.visible_columns) {
-    if (!table.columns[index].generation_text.empty()) {
-      row[index] = translate_generated_value(table, index, row);
-      reject_volatile_generation(*row[index]);
+}
+
+void QueryPlanner::add_insertion_stages(TableOperationBuilder& builder) {
+  const SqlTable& table = *builder.result.target.table;
+  RowStages& stages = builder.result.stages;
+  ExpressionList variables;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    variables.push_back(builder.reference_variable(index));
+  }
+  TriggerPlanner::Rows rows{variables};
+  triggers_.apply_before_triggers(TriggerEvent::kInsert, rows, stages);
+  // No variable changes until all new values are computed.
+  RowStages assignments;
+  for (const bool is_generated : {false, true}) {
+    for (const std::uint16_t index : table.visible_columns) {
+      ExpressionPointer& value = rows.new_values[index];
+      if (table.columns[index].generation_text.empty() != is_generated &&
+          (is_generated || value != variables[index])) {
+        value = store_in_row(
+            is_generated ? translate_generated_value(table, index, rows.new_values) : value, scope_,
+            stages);
+        assignments.push_back({RowStage::Kind::kAssign, value, variables[index]->index});
+      }
     }
   }
+  std::ranges::move(assignments, std::back_inserter(stages));
 }
 
 void QueryPlanner::translate_conflict_clause(const ParseNode& clause,
@@ -273,9 +300,15 @@ void QueryPlanner::translate_conflict_clause(const ParseNode& clause,
       excluded.push_back({target.table->columns[index].name, builder.reference_variable(index)});
     }
     scope_.add_relation("excluded", std::move(excluded));
-    builder.conflict_assignments = translate_assignments(clause.get_list("targetList"), builder);
+    builder.conflict_assignments =
+        translate_assignments(clause.get_list("targetList"), builder, conflict.stages);
     if (clause["whereClause"]) {
       builder.conflict_filter = translator_.translate_predicate(clause["whereClause"], "WHERE");
+      if (!conflict.stages.empty() || builder.conflict_filter->has_effect) {
+        conflict.stages.insert(
+            conflict.stages.begin(),
+            {RowStage::Kind::kFilter, std::exchange(builder.conflict_filter, nullptr)});
+      }
     }
   }
   choose_conflict_targets(clause["infer"], builder);
@@ -293,7 +326,13 @@ void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
   from_.add_items(statement.get_list(statement["targetList"] ? "fromClause" : "usingClause"));
   from_.add_condition(statement["whereClause"]);
   translate_returning(statement);
-  builder.assignments = translate_assignments(statement.get_list("targetList"), builder);
+  RowStages& stages = builder.result.stages;
+  if (query_.kind == StatementKind::kUpdate) {
+    builder.assignments = translate_assignments(statement.get_list("targetList"), builder, stages);
+  } else if (triggers_.has_before_trigger(TriggerEvent::kDelete)) {
+    TriggerPlanner::Rows rows{{}, list_stored_values(target)};
+    triggers_.apply_before_triggers(TriggerEvent::kDelete, rows, stages);
+  }
   from_.plan_joins();
 
   bool are_assignments_pushable = true;
@@ -309,8 +348,9 @@ void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
     value->is_pushable(target.source) ? need_other_sources(value) : needed_values.push_back(value);
   }
   std::ranges::for_each(output_.values, need_other_sources);
+  std::ranges::transform(stages, std::back_inserter(needed_values), &RowStage::value);
 
-  TableOperationBuilder* read = from_.find_single_read();
+  TableOperationBuilder* read = stages.empty() ? from_.find_single_read() : nullptr;
   bool is_pushed_down = read != nullptr && are_assignments_pushable;
   if (read != nullptr && !read->result.access.is_in_one_partition()) {
     auto assignments = find_range_assignments(builder, read->result.access);
@@ -337,38 +377,77 @@ void QueryPlanner::plan_update_or_delete(const ParseNode& statement) {
   finish_write(std::move(builder));
 }
 
-std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
-    const std::vector<ParseNode>& targets, TableOperationBuilder& builder) {
-  const SqlTable& table = *builder.result.target.table;
-  std::vector<ColumnAssignment> assignments;
-  std::set<std::uint16_t> unique_columns;
+void QueryPlanner::assign_targets(const std::vector<ParseNode>& targets, const SqlTable& table,
+                                  ExpressionList& row) {
+  std::set<std::uint16_t> assigned_columns;
   for (const std::string& name : get_target_names(targets)) {
     const std::uint16_t column_index = table.resolve_column(name);
     if (std::ranges::count(table.definition->key_columns, column_index) > 0) {
-      throw_unsupported("UPDATE of a primary key column",
+      throw_unsupported(kKeyUpdateFeature,
                         "Delete the row and insert it again in one transaction.");
     }
-    if (std::ranges::count(assignments, column_index, &ColumnAssignment::column_index) > 0) {
+    const ParseNode node = get_assigned_value(targets[assigned_columns.size()]["val"]);
+    if (!assigned_columns.insert(column_index).second) {
       throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", name);
     }
-    check_expiry_assignment(table, column_index);
-    const ParseNode node = get_assigned_value(targets[assignments.size()]["val"]);
     if (!is_default(node)) {
       check_generated_column(table, column_index);
     }
     if (is_referenced_column(table, name, state_.schema)) {
-      throw_unsupported("UPDATE of a column that a FOREIGN KEY references");
+      throw_unsupported(kReferencedUpdateFeature);
     }
-    assignments.push_back(
-        {column_index, is_default(node)
-                           ? translator_.make_default(table, column_index)
-                           : translator_.convert_for_column(translator_.translate_node(node),
-                                                            table.columns[column_index])});
+    row[column_index] = is_default(node)
+                            ? translator_.make_default(table, column_index)
+                            : translator_.convert_for_column(translator_.translate_node(node),
+                                                             table.columns[column_index]);
+    triggers_.add_updated_column(column_index);
   }
-  triggers_.change_assignments(builder.result.target, assignments);
-  if (!targets.empty()) {
-    assign_generated_columns(builder.result.target, assignments);
+}
+
+std::vector<ColumnAssignment> QueryPlanner::translate_assignments(
+    const std::vector<ParseNode>& targets, TableOperationBuilder& builder, RowStages& stages) {
+  const SqlTable& table = *builder.result.target.table;
+  TriggerPlanner::Rows rows{list_stored_values(builder.result.target)};
+  rows.old_values = rows.new_values;
+  ExpressionList& new_values = rows.new_values;
+  assign_targets(targets, table, new_values);
+  const bool has_effect = std::ranges::any_of(new_values, &SqlExpression::has_effect);
+  for (ExpressionPointer& value : new_values) {
+    value = value->has_effect || (has_effect && value->has_call)
+                ? store_in_row(value, scope_, stages)
+                : value;
   }
+  // As in PostgreSQL, UPDATE OF counts every generated column if a trigger could change its source.
+  const bool has_trigger = triggers_.has_before_trigger(TriggerEvent::kUpdate);
+  for (const std::uint16_t index : table.visible_columns) {
+    if (has_trigger && !table.columns[index].generation_text.empty()) {
+      triggers_.add_updated_column(index);
+    }
+  }
+  triggers_.apply_before_triggers(TriggerEvent::kUpdate, rows, stages);
+  for (const auto& [index, value] : list_generated_changes(table, rows)) {
+    new_values[index] = value;
+    triggers_.add_updated_column(index);
+  }
+
+  std::vector<ColumnAssignment> assignments;
+  for (const std::uint16_t index : table.visible_columns) {
+    if (new_values[index] == rows.old_values[index]) {
+      continue;
+    }
+    const bool is_key = std::ranges::count(table.definition->key_columns, index) > 0;
+    if (is_key || is_referenced_column(table, table.columns[index].name, state_.schema)) {
+      const ExpressionPointer is_changed =
+          test_difference(new_values[index], rows.old_values[index]);
+      stages.push_back({.kind = RowStage::Kind::kRequire,
+                        .value = make_operator(Opcode::kNot, SqlTypeId::kBool, {is_changed}),
+                        .feature = is_key ? kKeyUpdateFeature : kReferencedUpdateFeature});
+    } else {
+      check_expiry_assignment(table, index);
+      assignments.push_back({index, new_values[index]});
+    }
+  }
+  std::set<std::uint16_t> unique_columns;
   for (const auto& [column_index, value] : assignments) {
     for (const UniqueKey& key : table.definition->unique_keys) {
       if (std::ranges::count(key.columns, column_index) > 0) {
@@ -424,30 +503,20 @@ ExpressionPointer QueryPlanner::translate_generated_value(const SqlTable& table,
       translator_.translate_stored_text(column.generation_text, scope), column);
 }
 
-void QueryPlanner::assign_generated_columns(const TableReference& target,
-                                            std::vector<ColumnAssignment>& assignments) {
-  const SqlTable& table = *target.table;
-  ExpressionList old_row;
-  for (const std::uint16_t column_index : table.visible_columns) {
-    if (table.columns[column_index].generation_text.empty()) {
+std::vector<ColumnAssignment> QueryPlanner::list_generated_changes(
+    const SqlTable& table, const TriggerPlanner::Rows& rows) {
+  std::vector<ColumnAssignment> changes;
+  for (const std::uint16_t index : table.visible_columns) {
+    if (table.columns[index].generation_text.empty()) {
       continue;
     }
-    while (old_row.size() < table.columns.size()) {
-      old_row.push_back(target.reference_value(old_row.size()));
-    }
-    std::erase_if(assignments,
-                  [&](const auto& other) { return other.column_index == column_index; });
-    ExpressionList row = old_row;
-    for (const auto& [index, value] : assignments) {
-      row[index] = value;
-    }
-    ExpressionPointer value = translate_generated_value(table, column_index, row);
-    if (assignments.empty() ||
-        !is_same_expression(*value, *translate_generated_value(table, column_index, old_row))) {
-      reject_volatile_generation(*value);
-      assignments.push_back({column_index, std::move(value)});
+    ExpressionPointer value = translate_generated_value(table, index, rows.new_values);
+    if (rows.new_values[index] != rows.old_values[index] ||
+        !is_same_expression(*value, *translate_generated_value(table, index, rows.old_values))) {
+      changes.push_back({index, std::move(value)});
     }
   }
+  return changes;
 }
 
 void QueryPlanner::add_foreign_key_triggers(TableOperationBuilder& builder) {

@@ -84,15 +84,23 @@ SymbolicRows StatementCompiler::write_table(const Query& query, const SymbolicRo
   if (inputs.size() > 1 && !is_insert && query.sources.size() > 1) {
     throw NotCompilable{fmt::format("a join selects several rows of {} for a write", name)};
   }
+  if (query.writes_each_row &&
+      inputs.size() * std::max<std::size_t>(query.inserted_rows.size(), 1) > 1) {
+    throw NotCompilable{
+        fmt::format("a function must see the earlier rows that a statement writes to {}", name)};
+  }
   SymbolicRows keyed_rows;
   const auto speculation = begin_speculation(compilation_, inputs.size() > 1);
-  for (const SymbolicRow& input : inputs) {
+  for (SymbolicRow input : inputs) {
     for (const ExpressionList& values : query.inserted_rows) {
       keyed_rows.push_back(bind_inserted_row(write, values, input));
     }
-    std::ranges::move(is_insert ? SymbolicRows() : list_keys(write, input),
-                      std::back_inserter(keyed_rows));
+    if (!is_insert) {
+      compile_stages(write.stages, input);
+      std::ranges::move(list_keys(write, input), std::back_inserter(keyed_rows));
+    }
   }
+  std::erase_if(keyed_rows, [](const SymbolicRow& row) { return is_literal(row.presence, false); });
   if (keyed_rows.size() > 1 && (write.conflict || (write.adds_unique_entries && !is_insert))) {
     throw NotCompilable{fmt::format(
         "one statement changes unique keys or handles conflicts for several rows of {}", name)};
@@ -184,10 +192,15 @@ SymbolicRow StatementCompiler::bind_inserted_row(const TableOperation& write,
                                                  const ExpressionList& values, SymbolicRow input) {
   for (std::size_t index = 0; index < values.size(); ++index) {
     const ExpressionPointer value = bind_value(values[index], input.values, input.presence);
-    // The operation itself evaluates each value, unless a conflict skips it.
     input.values[write.variable_offset + index] =
-        write.conflict || detects_duplicates_ ? builder_.evaluate_in_cluster(value, input.presence)
-                                              : value;
+        write.stages.empty() ? value : builder_.evaluate_value(value, input.presence);
+  }
+  compile_stages(write.stages, input);
+  // The operation itself evaluates each value, unless a conflict skips it.
+  for (std::size_t index = 0; (write.conflict || detects_duplicates_) && index < values.size();
+       ++index) {
+    ExpressionPointer& value = input.values[write.variable_offset + index];
+    value = builder_.evaluate_in_cluster(value, input.presence);
   }
   for (const std::uint16_t index : write.target.get_definition().key_columns) {
     input.values[write.target.offset + index] = input.values[write.variable_offset + index];
@@ -207,7 +220,9 @@ SymbolicRows StatementCompiler::insert_unless_conflicting(const Query& query,
   const SqlTable& table = *write.target.table;
   const Table& definition = *table.definition;
   if (write.conflict && write.conflict->existing_row_read) {
-    throw NotCompilable{"ON CONFLICT applies a function of the gateway to a column"};
+    throw NotCompilable{write.conflict->stages.empty()
+                            ? "ON CONFLICT applies a function of the gateway to a column"
+                            : "ON CONFLICT has a volatile value or calls a trigger"};
   }
   std::vector<OutputColumn> key_columns;
   for (const std::uint16_t index : definition.key_columns) {

@@ -43,10 +43,14 @@ SymbolicRows StatementCompiler::compile_output(const OutputPlan& output, Symboli
   const bool needs_sort = rows.size() > 1 && !output.sort_keys.empty() && !output.is_presorted;
   const auto speculation = begin_speculation(compilation_, rows.size() > 1);
   for (SymbolicRow& row : rows) {
+    compile_stages(output.sort_stages, row);
     ExpressionList values;
     for (const ExpressionPointer& value :
          std::span(output.values)
              .first(needs_sort ? output.values.size() : output.columns.size())) {
+      const auto reordering = begin_reordering(
+          compilation_,
+          needs_sort && std::ranges::count(output.postponed_values, values.size()) > 0);
       const ExpressionPointer bound = bind_value(value, row.values, row.presence);
       const bool is_sort_key = needs_sort && std::ranges::count(output.sort_keys, values.size(),
                                                                 &SortKey::value_index) > 0;

@@ -44,6 +44,12 @@ ExpressionPointer Compilation::test_writes(std::size_t first_index) const {
 
 SymbolicRows StatementCompiler::compile_plan(const ExpressionPointer& guard) {
   for (const Query& query : plan_.queries) {
+    // A later LIMIT may need none of its rows.
+    const bool is_limited =
+        query.is_streamed &&
+        std::any_of(&query + 1, &plan_.get_main_query() + 1,
+                    [](const Query& reader) { return reader.output.limit != nullptr; });
+    const auto speculation = begin_speculation(compilation_, is_limited);
     results_.push_back(compile_query(query, guard));
   }
   for (const auto& [query, row] : std::exchange(written_rows_, {})) {
@@ -63,6 +69,9 @@ SymbolicRows StatementCompiler::compile_query(const Query& query, const Expressi
   if (!output.distinct_keys.empty()) {
     throw NotCompilable{"it has DISTINCT ON"};
   }
+  if (query.row_limit_index && query.lock_wait == LockWait::kBlock) {
+    throw NotCompilable{"it has a volatile LIMIT or OFFSET"};
+  }
   if (!output.windows.empty()) {
     throw NotCompilable{"it has a window function"};
   }
@@ -76,6 +85,10 @@ SymbolicRows StatementCompiler::compile_query(const Query& query, const Expressi
   for (const Source& source : query.sources) {
     // The executor would run the function once, and for all rows.
     const auto repetition = begin_speculation(compilation_, rows.size() > 1);
+    const auto reordering = begin_reordering(
+        compilation_, rows.size() > 1 && source.call &&
+                          (!source.is_lateral ||
+                           (output.postpones_last_source && &source == &query.sources.back())));
     SymbolicRows joined_rows;
     for (const SymbolicRow& input : rows) {
       std::ranges::move(join_source(query, source, input), std::back_inserter(joined_rows));
@@ -145,6 +158,20 @@ void StatementCompiler::filter_rows(const ExpressionList& predicates, SymbolicRo
   std::erase_if(rows, [](const SymbolicRow& row) { return is_literal(row.presence, false); });
 }
 
+void StatementCompiler::compile_stages(const RowStages& stages, SymbolicRow& row) {
+  for (auto stage = stages.begin(); stage != stages.end() && !is_literal(row.presence, false);
+       ++stage) {
+    const ExpressionPointer value = bind_value(stage->value, row.values, row.presence);
+    if (stage->kind == RowStage::Kind::kAssign) {
+      row.values[stage->row_index] = builder_.evaluate_value(value, row.presence);
+    } else if (stage->kind == RowStage::Kind::kFilter) {
+      row.presence = builder_.narrow_guard(row.presence, value);
+    } else {
+      builder_.add_bailout(builder_.narrow_guard(row.presence, negate(test_truth(value))), {""});
+    }
+  }
+}
+
 ExpressionPointer StatementCompiler::bind_value(const ExpressionPointer& value,
                                                 const ExpressionList& row,
                                                 const ExpressionPointer& guard) {
@@ -182,6 +209,9 @@ ExpressionPointer StatementCompiler::bind_node(const ExpressionPointer& value,
   }
   if (!value->has_volatile_root() && !value->row_function) {
     return bind_operands(*value, row, guard);
+  }
+  if (compilation_.is_reordered && !value->row_function) {
+    throw NotCompilable{"a volatile value depends on the order or the number of rows"};
   }
   // All uses of the call have one value.
   if (const auto known = call_values_.find(value->call_id); known != call_values_.end()) {
@@ -324,6 +354,10 @@ SymbolicRows StatementCompiler::compile_call(const SqlExpression& call, const Ex
   }
   // The executor evaluates a subquery only if it needs its value.
   const auto speculation = begin_speculation(compilation_, true);
+  // It does so once, unless the subquery refers to the row.
+  const auto reordering =
+      begin_reordering(compilation_, function.is_volatile && call.sources == 0 &&
+                                         !compiled_call_ids_.insert(call.call_id).second);
   for (const RowFunction::Branch& branch : function.branches) {
     StatementCompiler nested(compilation_, *branch.plan, parameters_);
     nested.parent_ = this;

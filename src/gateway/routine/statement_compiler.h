@@ -42,6 +42,9 @@ struct Compilation {
   std::size_t handler_count = 0;  // Of the open blocks with handlers, in all calls.
   // The general path may not evaluate the current expression, so it must have no effect.
   bool is_speculative = false;
+  // The general path evaluates the current expression for fewer rows or in another order, so it
+  // must have no value such as nextval.
+  bool is_reordered = false;
   bool has_notice = false;
 };
 
@@ -76,6 +79,7 @@ class StatementCompiler {
   SymbolicRows compile_query(const Query& query, const ExpressionPointer& guard);
   SymbolicRows join_source(const Query& query, const Source& source, const SymbolicRow& input);
   void filter_rows(const ExpressionList& predicates, SymbolicRows& rows);
+  void compile_stages(const RowStages& stages, SymbolicRow& row);
   ExpressionPointer bind_node(const ExpressionPointer& value, const ExpressionList& row,
                               const ExpressionPointer& guard);
   ExpressionPointer bind_operands(const SqlExpression& node, const ExpressionList& row,
@@ -136,6 +140,7 @@ class StatementCompiler {
   // The calls of the current expression, by SqlExpression::call_id. The value is null after the end
   // of the branch in which the call was compiled.
   std::map<std::uint64_t, ExpressionPointer> call_values_;
+  std::set<std::uint64_t> compiled_call_ids_;  // Of the calls that run once for the statement.
   std::vector<std::pair<const Query*, SymbolicRow>> written_rows_;
   bool detects_duplicates_ = false;
   ExpressionPointer is_duplicate_ = make_boolean(false);
@@ -146,6 +151,13 @@ class StatementCompiler {
   const bool previous =
       std::exchange(compilation.is_speculative, compilation.is_speculative || is_speculative);
   return absl::Cleanup([&compilation, previous] { compilation.is_speculative = previous; });
+}
+
+// Likewise for Compilation::is_reordered.
+[[nodiscard]] inline auto begin_reordering(Compilation& compilation, bool is_reordered) {
+  const bool previous =
+      std::exchange(compilation.is_reordered, compilation.is_reordered || is_reordered);
+  return absl::Cleanup([&compilation, previous] { compilation.is_reordered = previous; });
 }
 
 }  // namespace tessdb::gateway

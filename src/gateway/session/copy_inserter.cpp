@@ -13,10 +13,10 @@ std::uint64_t CopyInserter::insert_records(const ExecutionContext& context,
                                            std::size_t byte_limit) {
   std::size_t index = batch_.size();
   std::size_t byte_count = 0;
-  return execute_insertions(plan_, context, [&] {
+  return execute_copy_plan(plan_, context, [&]() -> const std::vector<Value>* {
     if (index == batch_.size()) {
       if (byte_count >= byte_limit) {
-        return false;
+        return nullptr;
       }
       byte_count += read_batch();
       index = 0;
@@ -24,10 +24,9 @@ std::uint64_t CopyInserter::insert_records(const ExecutionContext& context,
     }
     if (batch_.empty()) {
       advance_sequences(context);
-      return false;
+      return nullptr;
     }
-    context.evaluator.set_parameters(batch_[index++]);
-    return true;
+    return &batch_[index++];
   });
 }
 
@@ -44,7 +43,7 @@ std::size_t CopyInserter::read_batch() {
       byte_count += sizeof(std::int64_t) + value.get_view().get_string_size();
     }
     for (std::size_t index = 0; index < max_values_.size(); ++index) {
-      if (const Value& value = values[plan_.copied_sequences[index].parameter_index];
+      if (const Value& value = values[plan_.copied_sequences[index].field_index];
           !value.is_null()) {
         max_values_[index] = std::max(max_values_[index], value.get_int64());
       }

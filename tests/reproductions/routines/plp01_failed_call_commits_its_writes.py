@@ -5,7 +5,6 @@ guards only the first one. The call commits the debit, and then fails with 22P02
 the result; each retry debits again. If the value is unused, the error is omitted, and the debit
 commits too. The control has the expression only in the branch that runs.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

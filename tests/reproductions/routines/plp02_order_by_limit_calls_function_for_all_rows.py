@@ -5,7 +5,6 @@ gateway computes the select list before it sorts; PostgreSQL does so after the s
 DISTINCT ON has the same effect, and without LIMIT the calls are not in the requested order.
 The control sorts and limits in a subquery.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -5,7 +5,6 @@ first row of each group. That account is charged twice, and the group gets the s
 `ORDER BY 1` charges every account twice if the function returns an enum, char(n) or interval.
 The control calls the function in a subquery.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

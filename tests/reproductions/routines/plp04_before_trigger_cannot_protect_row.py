@@ -4,7 +4,6 @@ A BEFORE UPDATE OR DELETE trigger that mentions TG_OP is accepted as a check, an
 ignored. `RETURN OLD` does not keep a closed invoice, and a null result does not skip its DELETE.
 The control raises an error instead.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -5,7 +5,6 @@ So a function that writes runs although the WHERE of DO UPDATE is false. A subqu
 conflict, in an unchosen CASE branch, and for an UPDATE that finds no row; it can also fail the
 statement with 21000 there. The control omits the calls.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

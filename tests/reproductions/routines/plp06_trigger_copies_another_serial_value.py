@@ -4,7 +4,6 @@
 differ in type, so the row refers to another ID. A random default is computed twice likewise.
 The control gives both columns one type, which the gateway refuses with 0A000, or inserts the value.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -4,7 +4,6 @@ With `NEW.number := (SELECT nextval(...))`, all rows of one statement get the sa
 the gateway inlines the assignment and caches its uncorrelated subquery. The same holds for
 `(SELECT gen_random_uuid())`. The control calls the functions without a subquery.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

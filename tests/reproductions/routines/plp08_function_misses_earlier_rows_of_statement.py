@@ -4,7 +4,6 @@ The gateway computes all rows of a write before it writes the first. A ledger's 
 an invoice's line numbers are therefore stored wrongly by an INSERT of several rows.
 The control inserts one row with each statement.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -4,7 +4,6 @@ A BEFORE trigger that raises runs after the write. A function that it calls then
 its WHEN and its fields have the values of later assignments, and ON CONFLICT DO NOTHING skips it.
 Forbidden writes commit, and a permitted one fails. The control omits each of those dependencies.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import SUCCESS, run_cases
 

@@ -4,7 +4,6 @@ CASE, IN and NULLIF repeat their operand, and each repetition of nextval takes a
 round robin with `CASE nextval(...) % 3` selects no trunk at all. A correlated subquery with a
 volatile function is repeated likewise. The control takes the value in FROM.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

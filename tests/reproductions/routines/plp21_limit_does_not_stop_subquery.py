@@ -4,7 +4,6 @@ The gateway computes a subquery in FROM, a WITH query and each branch of UNION A
 `charge_bonus(...) UNION ALL charge_cash(...) LIMIT 1`, both accounts pay. The control's queries
 have only the rows that are returned.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -4,7 +4,6 @@ A trigger with UPDATE OF a generated column never fires, so an audit row is miss
 `WHEN (OLD.* IS DISTINCT FROM NEW.*)` compares jsonb, intervals and arrays bytewise, and fires for
 equal values. The control names the source column, and writes the same bytes.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

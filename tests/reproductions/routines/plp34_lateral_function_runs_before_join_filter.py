@@ -5,7 +5,6 @@ The planner moves a function before each table that it does not need. In `FROM a
 charges all 20 accounts. PostgreSQL's planner chooses by cost, and charges 2.
 The control joins in a subquery.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -5,7 +5,6 @@ of that statement replaces the trigger's table, and a variable of the calling fu
 column, so a wrong price is stored. With the default #variable_conflict, or from another trigger,
 the INSERT fails with 42702. The control gives the caller other names.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

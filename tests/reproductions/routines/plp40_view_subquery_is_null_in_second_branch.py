@@ -4,7 +4,6 @@ The column is a subquery or a STABLE function, and a key lookup uses it in two b
 OR. The compiled statement reads it only if the first branch is chosen, and otherwise gets a null.
 A call has no price, a row is missing, and a debit is omitted. The control's view has a join.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

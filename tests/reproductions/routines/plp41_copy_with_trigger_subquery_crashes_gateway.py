@@ -4,7 +4,6 @@ COPY of one row ends the gateway with SIGSEGV if a BEFORE INSERT trigger of the 
 subquery or a user's function. All sessions of that gateway end, and each retry ends the next one.
 The control's trigger assigns an expression of the row.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import check_copied_rows, run_reproduction
 

@@ -3,7 +3,6 @@
 `= ANY (array_column)` uses the array of the first copied row for all rows. Every subscriber is
 stored with the roaming option and the fee of the first one. The control uses the operator @>.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import check_copied_rows, run_reproduction
 

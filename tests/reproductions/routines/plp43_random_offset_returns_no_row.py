@@ -4,7 +4,6 @@
 for the cluster's row limit and again to skip rows, so about 45% of the queries return no trunk.
 The control has constant offsets.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import UNSUPPORTED, run_reproduction
 

@@ -3,7 +3,6 @@
 The foreign key references a stored generated column, and the UPDATE assigns the column from which
 it is computed. PostgreSQL fails with 23503. Control: the referenced column is an ordinary one.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

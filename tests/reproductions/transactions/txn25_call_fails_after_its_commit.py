@@ -4,7 +4,6 @@ A function returns the same cast of a stored JSON field on two branches, and deb
 The field is not a number, so the call fails with 22P02. The balance must be unchanged.
 Control: the first branch returns a constant.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import require, run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

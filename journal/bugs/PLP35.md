@@ -1,0 +1,3 @@
+# PLP35: a trigger resolves names in the calling statement
+
+The same cause and fix as [PLP4](PLP4.md).

@@ -1,0 +1,3 @@
+# PLP42: COPY uses the first array for all rows
+
+The same cause and fix as [PLP41](PLP41.md).

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "gateway/executor/table_executor.h"
+#include "gateway/planner/plan.h"
+
+namespace tessdb::gateway {
+
+// The write of one execution of a query, for INSERT, COPY, UPDATE and DELETE. Each row passes its
+// defaults, BEFORE triggers, generated columns and checks. Errors throw SqlError.
+class RowWriter {
+ public:
+  // `sink` receives each written row. With `defers_rows`, it may run further statements.
+  RowWriter(const Query& query, const ExecutionContext& context, bool defers_rows, RowSink sink);
+  RowWriter(const RowWriter&) = delete;
+
+  // Use only one of these two.
+  void add_input(RowView input);
+  void add_inputs(RowBuffer inputs);
+  // Lets a large statement write the rows so far, if they have at least `byte_count` bytes.
+  void flush_slices(std::size_t byte_count);
+  void finish_rows(SqlTransaction::Mode mode);
+
+ private:
+  void insert_rows(RowView input);
+  void finish_row();
+  void flush_rows(SqlTransaction::Mode mode);
+
+  const Query& query_;
+  const ExecutionContext& context_;
+  RowSink sink_;
+  RowBuffer inputs_;  // For INSERT, one null row.
+  RowBuffer deferred_rows_;
+  const std::function<bool(std::size_t, RowView)> consume_;
+  TableExecutor executor_;
+};
+
+}  // namespace tessdb::gateway

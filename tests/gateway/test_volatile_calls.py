@@ -1,0 +1,60 @@
+"""A volatile call runs once for each row that reaches it, and never otherwise."""
+
+import pytest
+
+SCHEMA = """
+CREATE TABLE wallet (id int PRIMARY KEY, kind int, due int, note int);
+CREATE TABLE kind (id int PRIMARY KEY, name text);
+CREATE TABLE payment (id int PRIMARY KEY, count int);
+INSERT INTO wallet SELECT n, n % 3, 9 - n FROM generate_series(1, 6) n;
+INSERT INTO kind VALUES (0, 'a'), (1, 'b'), (2, 'c');
+CREATE FUNCTION pay(p_id int) RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO payment VALUES (p_id, 1) ON CONFLICT (id) DO UPDATE SET count = payment.count + 1;
+  RETURN p_id;
+END $$;
+CREATE FUNCTION reject(x int) RETURNS int STABLE LANGUAGE plpgsql AS $$
+BEGIN RAISE 'rejected'; END $$;
+CREATE FUNCTION count_wallets() RETURNS int LANGUAGE sql AS 'SELECT count(*)::int FROM wallet';
+"""
+
+
+@pytest.mark.parametrize("statements", [
+    ["SELECT pay(id) FROM wallet ORDER BY due LIMIT 2 OFFSET 1",
+     "SELECT DISTINCT ON (kind) pay(id) FROM wallet ORDER BY kind, due",
+     "SELECT pay(id) * interval '1 s' FROM wallet ORDER BY 1",
+     "SELECT pay(id)::text::char(3) FROM wallet ORDER BY 1"],
+    ["SELECT pay(kind), count(*) FROM wallet GROUP BY 1",
+     "SELECT id FROM wallet WHERE pay(id) NOT IN (1, 2) AND md5(id::text) > '9'",
+     "SELECT key FROM jsonb_each(jsonb_build_object('a', pay(1)))"],
+    ["UPDATE wallet SET note = (SELECT pay(1)) WHERE id = 99",
+     "UPDATE wallet SET note = CASE WHEN kind = 2 THEN (SELECT pay(2)) END WHERE id = 1",
+     "INSERT INTO wallet VALUES (1) ON CONFLICT (id) DO UPDATE "
+     "SET note = pay(3) WHERE wallet.due = 0",
+     "INSERT INTO wallet VALUES (7) ON CONFLICT (id) DO UPDATE SET note = (SELECT pay(4))",
+     "UPDATE wallet SET note = (SELECT id FROM kind) + reject(1) WHERE id = 99",
+     "UPDATE wallet SET note = (SELECT id FROM kind) WHERE id = 1",
+     "UPDATE wallet SET note = reject(1) WHERE id = 1"],
+    ["SELECT pay(1) UNION ALL SELECT pay(2) LIMIT 1",
+     "WITH p AS (SELECT pay(n) FROM generate_series(3, 5) n) SELECT * FROM p LIMIT 2",
+     "SELECT w.id FROM wallet w JOIN kind k ON k.id = kind AND name = 'b', LATERAL pay(w.id)"],
+    ["INSERT INTO wallet (id, note) VALUES (7, count_wallets()), (8, count_wallets())",
+     "INSERT INTO wallet (id, note) SELECT n, count_wallets() FROM generate_series(10, 12) n",
+     "INSERT INTO wallet (id) VALUES (21), (22) RETURNING count_wallets()"],
+], ids=["sorted", "repeated", "unreached", "limited", "earlier_rows"])
+def test_calls_match_postgres(routines, statements):
+    routines.define(SCHEMA)
+    routines.connections[0].execute("ANALYZE")
+    routines.compare_calls(*statements)
+
+
+def test_each_use_of_a_volatile_value_sees_the_same_one(routines):
+    routines.gateway.execute("DROP SEQUENCE IF EXISTS turn")
+    routines.define(SCHEMA + "CREATE SEQUENCE turn;")
+    routines.compare_statements(
+        "SELECT count(CASE nextval('turn') % 2 WHEN 0 THEN 1 WHEN 1 THEN 1 END) FROM wallet",
+        "SELECT bool_and((SELECT nextval('turn') WHERE id > 0) % 2 IN (0, 1)) FROM wallet",
+        "SELECT max(x) - min(x) "
+        "FROM (SELECT (SELECT random()) FROM wallet WHERE id IN (1, 2)) s (x)",
+        *["SELECT count(*) FROM (SELECT id FROM wallet ORDER BY id "
+          "OFFSET nextval('turn') % 2 * -5 + 5 LIMIT 1) s"] * 4)
