@@ -1,18 +1,15 @@
 #include "cluster/durability/restorer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/durability/damage_report.h"
 
 namespace tessdb {
-namespace {
-
-constexpr std::uint32_t kMaxIoErrorCount = 10;
-
-}  // namespace
 
 void Restorer::start(RestoreTarget target, const View& view, std::optional<RestoredImage> applied) {
   cancel();
   applied_ = applied;
-  io_error_count_ = 0;
+  has_reported_io_error_ = false;
   is_deferred_ = target == RestoreTarget::kDeferredRestartEpoch;
   request_ = {channel_.get_partition(), request_.restore_id, target, view.restart_epochs};
   if (const Seal* seal = view.get_group(request_.partition).find_complete_seal()) {
@@ -153,7 +150,11 @@ void Restorer::fail_attempt(const Status& error, std::optional<CheckpointId> che
     report_damage(channel_.get_context(), error);
     request_.damaged_source = DamagedSource{*image_, checkpoint};
     retry_time_ = now;
-  } else if (error.get_code() == ErrorCode::kIoError && ++io_error_count_ < kMaxIoErrorCount) {
+  } else if (error.get_code() == ErrorCode::kIoError) {
+    // The files may be intact, and the only ones with the last commits.
+    if (!std::exchange(has_reported_io_error_, true)) {
+      spdlog::error("partition {}: the restore waits for the disk: {}", request_.partition, error);
+    }
     retry_time_ = now + channel_.get_settings().disk_retry_interval;
   } else {
     outcome_ = error;

@@ -12,7 +12,8 @@ struct RestoredImage {
 };
 
 // The worker's side of restoring one partition. It installs at most restore_window_bytes between
-// two polls of the worker. If a source is damaged, it restarts from the next best one.
+// two polls of the worker. If a source is damaged, it restarts from the next best one. After an
+// error of the whole disk, it restarts until that works.
 class Restorer {
  public:
   // Both arguments outlive this object.
@@ -57,7 +58,7 @@ class Restorer {
   std::size_t kept_record_bytes_ = 0;
   std::optional<LogBuffer> last_records_;
   std::uint64_t consumed_bytes_ = 0;
-  std::uint32_t io_error_count_ = 0;
+  bool has_reported_io_error_ = false;
   TimePoint retry_time_ = kNever;
   std::optional<Result<RestoredImage>> outcome_;
 };

@@ -1,6 +1,8 @@
 // Crashes on running hosts after shared memory was short, full or emptied, and after failed exits.
 
+#include "cluster/durability/disk_messages.h"
 #include "cluster/membership/messages.h"
+#include "cluster/replication/messages.h"
 #include "cluster/replication/witness_store_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
@@ -74,6 +76,16 @@ class MirrorScenarioTest : public ScenarioTest {
       }
       ++(status.is_ok() ? clean_exit_count_ : failed_exit_count_);
     });
+  }
+
+  // Starts `node`, and lets every access of its disk fail from the first read of its restore on.
+  void start_with_failing_restore(NodeId node, Duration duration) {
+    const int& plan_count = count_deliveries<RestorePlanned>(match_receiver(node));
+    start_nodes({node});
+    wait_until("the restore", [&] { return plan_count > 0; });
+    get_disk(node).get_conditions().is_failing = true;
+    run_for(duration);
+    get_disk(node).get_conditions().is_failing = false;
   }
 
   // The checks after the test require every acknowledged commit of a generation that goes on.
@@ -153,7 +165,7 @@ TEST_P(MirrorScenarioTest, WritesWaitForWitnessesWithFullMirrors) {
     get_simulation().pause_thread({witness, kWitnessStoreActor}, kIndefinitely);
   }
   EXPECT_GT(offer_writes(), 0);
-  EXPECT_GT(get_counter("mirror_refusals_total"), 0);
+  EXPECT_LE(get_memory(witnesses_.front()).count_used_bytes(), kSmallMirrorBytes + kMetadataBytes);
   EXPECT_EQ(get_counter("mirror_overflows_total"), 0);
   cut_power(peers_);
   crash_nodes(witnesses_);
@@ -261,6 +273,29 @@ TEST_P(MirrorScenarioTest, SuccessorsThatCannotSaveTheMirrorExitWithAnError) {
   EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
+TEST_P(MirrorScenarioTest, SuccessorWaitsForADiskThatFailsDuringItsRestore) {
+  start_cluster();
+  Call write = commit_volatile_write();
+  crash_nodes({kB});
+  cut_power(cluster_->list_peers(kB));
+  run_for(1s);
+  start_nodes(cluster_->list_peers(kB));
+  start_with_failing_restore(kB, 12s);
+  expect_no_recovery();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
+}
+
+TEST_P(MirrorScenarioTest, OfflineGroupReturnsAfterDiskErrorsDuringARestore) {
+  start_cluster();
+  cut_power(peers_);
+  wait_until_removed(peers_);
+  run_for(2s);
+  cut_power({kA});
+  wait_until("the seal", [&] { return get_view().get_group(kA).is_sealed(); });
+  start_with_failing_restore(kB, 12s);
+  wait_until("the return", [&] { return !get_view().get_group(kA).is_offline() && is_live(kB); });
+}
+
 class WitnessMirrorScenarioTest : public MirrorScenarioTest {
  protected:
   // Only the mirrors of the witnesses have the returned write.
@@ -273,8 +308,8 @@ class WitnessMirrorScenarioTest : public MirrorScenarioTest {
     crash_nodes({kArbitratorId});  // It cannot replace the witnesses.
     set_disks_full(witnesses_, true);
     Call write = commit_volatile_write();
-    cut_power(peers_);
     send_exit_signals(witnesses_);
+    cut_power(peers_);
     EXPECT_EQ(clean_exit_count_, 0);
     set_disks_full(witnesses_, false);
     return write;
@@ -303,9 +338,16 @@ TEST_P(WitnessMirrorScenarioTest, SuccessorsThatExitAtOnceSaveTheLogs) {
 
 TEST_P(WitnessMirrorScenarioTest, LearnerThatCrashesBeforeItLearnsOfItsAdmissionKeepsItsLog) {
   start_cluster();
-  send_exit_signals({kB});
+  cut_power({kB});
   wait_until_removed({kB});
+  // The crash of this learner gives the next one an exit record.
+  intercept_frames<StreamAck>(FrameAction::kBreak, [](const FrameEvent& event, const auto&) {
+    return event.sender.node == kB;
+  });
+  start_nodes({kB});
   run_for(1s);
+  crash_nodes({kB});
+  release_frames();
   start_nodes({kB});
   const Member learner{kB, get_simulation().get_incarnation(kB)};
   const auto admits_learner = [=](const FrameEvent& event, const View& view) {
