@@ -18,3 +18,5 @@
 - **Remainder, fixed:** the tester of the fixes (a model) killed the arbitrator after it had removed its marker and before it had written all mirrors. A recovery discarded 8 to 13 acknowledged rows
   in 6 of 6 trials. The simulator cannot crash a process within a step. The worker now writes the mirrors first, and replaces the marker by a rename, so one proof always exists.
   `test_crash_of_a_new_witness_causes_no_cluster_recovery` failed 3 of 3 runs without that.
+- **Why that limit stays:** only the directory outlives a restart of the host, and it may be an old copy. A copy from an idle time equals the directory of a process that acknowledged nothing.
+  Trusting it would let a replica without the last commits take over, which is worse than a recovery. An exit with code 0 now writes a proof that it has from shared memory to the disk.

@@ -16,3 +16,5 @@
   witness. With witnesses, a short checkpoint takes about three epochs longer.
 - **Tests:** `WitnessLogScenarioTest.NodeThatIsAbsentDuringAPowerLossTakesOverAfterIt` and `CheckpointWaitsForTheStalledDisksOfTheWitnesses`.
 - **Failed attempt:** one unconfirmed notice at the start of each checkpoint. It missed stalled disks, new witnesses, copies and restarts.
+- **Why that limit stays:** the watermark now waits for the witnesses' syncs, so only a slow or bad witness disk leaves the gap. Waiting for that disk too would break the promise that one failing disk stops no durable epoch.
+  The loss needs that fault, a total power loss, and the loss of the group's only complete disk.

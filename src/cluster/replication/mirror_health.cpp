@@ -11,7 +11,7 @@ bool is_mirror_file_lost(FileSystem& shared_memory, const std::string& name) {
 
 Status replace_mirror_file(FileSystem& shared_memory, const std::string& name, ByteView contents) {
   const std::string partial_name = name + std::string(kPartialMirrorSuffix);
-  const Status status = [&]() -> Status {
+  Status status = [&]() -> Status {
     TESSDB_ASSIGN_OR_RETURN(file, shared_memory.open_file(partial_name, {.create = true}));
     TESSDB_RETURN_IF_ERROR(file->write_at(0, contents));
     return shared_memory.rename_file(partial_name, name);
