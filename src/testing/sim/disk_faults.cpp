@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "cluster/durability/witness_file.h"
 #include "common/errors.h"
 #include "testing/sim/fault_injector.h"
 
@@ -97,6 +98,26 @@ bool FaultInjector::shrink_disk(NodeId target) {
 
 bool FaultInjector::fill_disk(NodeId target) {
   set_disk_flag(target, &DiskConditions::is_full);
+  return true;
+}
+
+bool FaultInjector::fill_shared_memory(NodeId target) {
+  Disk& memory = simulation_.get_disk(target).get_shared_memory();
+  memory.get_conditions().total_bytes =
+      random_.draw_bool() ? 0 : memory.count_used_bytes() + random_.draw_below(16 * kKiB);
+  schedule_action(2 * draw_fault_duration(), [&memory] { memory.get_conditions() = {}; });
+  return true;
+}
+
+bool FaultInjector::remove_shared_memory_file(NodeId target) {
+  Disk& memory = simulation_.get_disk(target).get_shared_memory();
+  const DiskImage image = memory.get_image();
+  if (image.empty()) {
+    return false;
+  }
+  const std::string name = random_.draw_element(image).first;
+  spdlog::info("remove {} from shared memory", name);
+  memory.remove_file(name);
   return true;
 }
 
@@ -213,7 +234,11 @@ bool FaultInjector::corrupt_file_of_running_node(NodeId target) {
     return false;
   }
   Disk& disk = simulation_.get_disk(target);
-  const auto [name, content] = random_.draw_element(disk.get_image());
+  DiskImage witness_files = disk.get_image();
+  std::erase_if(witness_files,
+                [](const auto& file) { return !file.first.starts_with(kWitnessFilePrefix); });
+  const auto [name, content] = random_.draw_element(
+      !witness_files.empty() && random_.draw_bool() ? witness_files : disk.get_image());
   const std::size_t offset = content.find_last_not_of('\0', random_.draw_below(content.size() + 1));
   DamagedFile& file = damaged_file_.emplace(
       DamagedFile{target, monitor_.get_view().number, simulation_.get_incarnation(target),

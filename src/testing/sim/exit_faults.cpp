@@ -120,6 +120,54 @@ Status FaultInjector::check_orderly_exits() {
              : Status(ErrorCode::kFailedPrecondition, "a cluster recovery has discarded commits");
 }
 
+void FaultInjector::disturb_shared_memory(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    spdlog::info("fill the shared memory of node {}", node);
+    simulation_.get_disk(node).get_shared_memory().get_conditions().is_full = true;
+    while (random_.draw_bool() && remove_shared_memory_file(node)) {
+    }
+  }
+  cluster_.run_for(random_.draw_duration({{}, 1s}));
+  for (const NodeId node : nodes) {
+    simulation_.get_disk(node).get_shared_memory().get_conditions() = {};
+  }
+  cluster_.run_for(1s);
+}
+
+bool FaultInjector::fail_exits(const std::vector<NodeId>& nodes) {
+  simulation_.set_exit_handler([this](NodeId node, const Status& status) {
+    spdlog::info("node {} exited: {}", node, status);
+    if (status.is_ok()) {
+      simulation_.cut_power(node);
+    }
+  });
+  const auto terminate_nodes = [&](const std::vector<NodeId>& targets) {
+    send_exit_signals(targets);
+    return cluster_.run_until(
+        [&] {
+          return std::ranges::none_of(targets,
+                                      [&](NodeId node) { return simulation_.is_running(node); });
+        },
+        1min);
+  };
+  for (const NodeId node : nodes) {
+    monitor_.record_disk_fault(node);
+    simulation_.get_disk(node).get_conditions().is_full = true;
+  }
+  bool has_exited = terminate_nodes(nodes);
+  for (const NodeId node : nodes) {
+    simulation_.get_disk(node).get_conditions() = {};
+    cluster_.start_process(node);
+    if (random_.draw_bool()) {
+      has_exited &= terminate_nodes({node});
+      cluster_.start_process(node);
+    }
+  }
+  simulation_.set_exit_handler(
+      [this](NodeId node, const Status& status) { handle_exit(node, status); });
+  return has_exited;
+}
+
 Status FaultInjector::check_process_crashes() {
   cluster_.end_faults();  // Those of an earlier check.
   cluster_.run_for(2s);
@@ -133,6 +181,12 @@ Status FaultInjector::check_process_crashes() {
     nodes =
         random_.draw_bool() ? cluster_.list_processes() : cluster_.get_topology().list_members();
   }
+  if (random_.draw_bool(0.3)) {
+    disturb_shared_memory(nodes);
+  } else if (random_.draw_bool(0.3) && !fail_exits(nodes)) {
+    return {ErrorCode::kDeadlineExceeded, "a process has not exited"};
+  }
+  TESSDB_RETURN_IF_ERROR(cluster_.wait_until_healthy());
   // Then only the mirrors of the witnesses have the last commits that `target` lacks.
   const bool pauses_target = nodes.size() >= cluster_.get_topology().list_members().size() &&
                              simulation_.get_config().replication.min_witness_log_bytes > kMiB &&

@@ -49,6 +49,8 @@ const std::vector<FaultInjector::FaultType>& FaultInjector::list_fault_types() {
       {"disk", "shrink_disk", 2, &FaultInjector::shrink_disk},
       {"disk", "fill_disk", 1, &FaultInjector::fill_disk},
       {"disk", "fail_disk", 1, &FaultInjector::fail_disk},
+      {"disk", "fill_shared_memory", 2, &FaultInjector::fill_shared_memory},
+      {"disk", "remove_shared_memory_file", 1, &FaultInjector::remove_shared_memory_file},
       {"damage", "fail_sync", 2, &FaultInjector::fail_sync},
       {"damage", "erase_disk", 3, &FaultInjector::erase_disk},
       {"damage", "roll_back_disk", 3, &FaultInjector::roll_back_disk},
@@ -125,6 +127,9 @@ void FaultInjector::inject_faults(Duration duration, Duration mean_interval) {
 
 void FaultInjector::end_faults() {
   has_ended_ = true;
+  for (const NodeId node : cluster_.list_processes()) {
+    simulation_.get_disk(node).get_shared_memory().get_conditions() = {};
+  }
   cluster_.end_faults();
   cluster_.run_for(std::max<Duration>(last_stall_end_time_ - simulation_.get_time(), 50ms));
   restore_current_disk();
@@ -156,7 +161,7 @@ void FaultInjector::observe_frame(const FrameEvent& event) {
   } else if (unusable_log_check_) {
     unusable_log_check_->observe_frame(event);
   }
-  if (event.frame.type == WitnessFilesRead::kType) {
+  if (const auto read = event.decode_as<WitnessFilesRead>(); read && read->is_ok) {
     reading_witnesses_.erase(event.receiver.node);
   }
   if (const auto vote = event.decode_as<ViewVote>();

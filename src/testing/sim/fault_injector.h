@@ -103,6 +103,12 @@ class FaultInjector {
   void send_exit_signals(const std::vector<NodeId>& nodes);
   // Starts `node`, and first terminates or crashes some of its processes.
   void restart_after_exit(NodeId node);
+  // Fills or empties the shared memory of `nodes`, and runs until the mirrors must be complete
+  // again.
+  void disturb_shared_memory(const std::vector<NodeId>& nodes);
+  // Terminates `nodes` while their disks are full, and then some of their successors. Only the
+  // hosts of exits with code 0 restart. Returns false if a process does not exit.
+  bool fail_exits(const std::vector<NodeId>& nodes);
   void run_with_transient_fault(NodeId node);
   // Pauses or isolates the rack of `node`, and returns it during that outage or soon after its end.
   std::vector<NodeId> start_rack_outage(NodeId node);
@@ -176,6 +182,8 @@ class FaultInjector {
   bool delay_syncs(NodeId target);  // By up to disk_timeout.
   bool shrink_disk(NodeId target);
   bool fill_disk(NodeId target);
+  bool fill_shared_memory(NodeId target);
+  bool remove_shared_memory_file(NodeId target);
   bool fail_disk(NodeId target);
   bool fail_sync(NodeId target);
   bool erase_disk(NodeId target);

@@ -241,6 +241,9 @@ RunResult run_seed(std::uint64_t seed, const RunOptions& options) {
   ClusterOptions cluster_options = draw_cluster_options(random, options);
   cluster_options.has_range_workload = seed % 4 == 0;
   cluster_options.has_slice_workload = options.runs_slices;
+  if (seed % 7 == 3 && !options.runs_slices) {
+    cluster_options.config.durability.max_mirror_bytes = 32 * kKiB;
+  }
   Cluster cluster(cluster_options);
   WitnessedLogCheck witnessed_log_check(cluster.get_simulation(), cluster.get_monitor());
   cluster.get_simulation().set_keeps_shared_memory(seed % 3 != 0);
