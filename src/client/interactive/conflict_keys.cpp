@@ -14,6 +14,8 @@ enum class WriteSubset : std::uint8_t {
   kAnyUniqueChange,
   kUnknownUniqueChange,
   kUniqueValue,
+  kSelection,  // Those that select their row by a unique key or its value, and change no such key.
+  kOtherSelection,  // All others of a table with a unique key.
 };
 
 ConflictKey derive_key(ConflictKey key, WriteSubset subset) {
@@ -36,10 +38,15 @@ ConflictKey extend_key(ConflictKey key, ValueView value, const ColumnSchema& col
   return key;
 }
 
-// Calls get_value(position, column_index) for each column of `key`.
-ConflictKey hash_unique_value(const Table& table, const UniqueKey& key, const auto& get_value) {
+ConflictKey hash_unique_key(const Table& table, const UniqueKey& key) {
   ConflictKey hash = derive_key(get_table_conflict_key(table), WriteSubset::kUniqueValue);
   boost::hash_range(hash, key.columns.begin(), key.columns.end());
+  return hash;
+}
+
+// Calls get_value(position, column_index) for each column of `key`.
+ConflictKey hash_unique_value(const Table& table, const UniqueKey& key, const auto& get_value) {
+  ConflictKey hash = hash_unique_key(table, key);
   for (std::size_t position = 0; const std::uint16_t column_index : key.columns) {
     hash =
         extend_key(hash, get_value(position++, column_index), table.schema.columns[column_index]);
@@ -68,12 +75,30 @@ bool BoundOperation::can_change_unique_keys() const {
 // Two accesses can meet if the known prefix of one begins with that of the other.
 void BoundOperation::add_conflict_keys(StepKeys& keys, bool checks_unique_keys) const {
   const ConflictKeys prefixes = list_prefix_keys();
+  const UniqueKey* selecting_key = find_selecting_key();
+  const ConflictKey other_writes = derive_key(prefixes.front(), WriteSubset::kOtherSelection);
   for (std::size_t length = 0; length + 1 < prefixes.size(); ++length) {
     keys.needed.push_back(derive_key(prefixes[length], WriteSubset::kExactPrefix));
   }
-  keys.needed.push_back(prefixes.back());
+  keys.needed.push_back(selecting_key == nullptr ? prefixes.back() : other_writes);
+  // Two values of one unique key select different rows, as long as no write changes that key.
+  for (std::size_t index = 0; selecting_key != nullptr && index < table_.unique_keys.size();
+       ++index) {
+    const UniqueKey& key = table_.unique_keys[index];
+    keys.needed.push_back(
+        derive_key(&key == selecting_key ? hash_selecting_value(key) : hash_unique_key(table_, key),
+                   WriteSubset::kSelection));
+  }
   if (operation_.kind == OperationKind::kRead) {
     return;
+  }
+  if (selecting_key != nullptr && !can_change_unique_keys()) {
+    for (const ConflictKey key :
+         {hash_selecting_value(*selecting_key), hash_unique_key(table_, *selecting_key)}) {
+      keys.provided.push_back(derive_key(key, WriteSubset::kSelection));
+    }
+  } else if (!table_.unique_keys.empty()) {
+    keys.provided.push_back(other_writes);
   }
   keys.provided.insert(keys.provided.end(), prefixes.begin(), prefixes.end());
   if (prefixes.size() <= table_.key_columns.size()) {
@@ -101,12 +126,32 @@ ConflictKey BoundOperation::get_lock_key() const {
   for (std::size_t index = 0; key.kind == KeyKind::kUnique; ++index) {
     if (const std::string& name = table_.schema.unique_keys.at(index).name;
         key.unique_key == name || key.unique_key == name + kUnfinishedKeySuffix) {
-      return hash_unique_value(table_, table_.unique_keys[index], [&](std::size_t position, auto) {
-        return find_constant(key.values[position]).value();
-      });
+      return hash_selecting_value(table_.unique_keys[index]);
     }
   }
   return 0;
+}
+
+const UniqueKey* BoundOperation::find_selecting_key() const {
+  const KeySelector& key = operation_.key;
+  for (std::size_t index = 0; key.kind == KeyKind::kUnique && index < table_.unique_keys.size();
+       ++index) {
+    const UniqueKey& candidate = table_.unique_keys[index];
+    if (key.unique_key == table_.schema.unique_keys[index].name && candidate.is_ready &&
+        key.values.size() == candidate.columns.size() &&
+        std::ranges::all_of(key.values, [&](const Expression& value) {
+          return find_constant(value).has_value();
+        })) {
+      return &candidate;
+    }
+  }
+  return nullptr;
+}
+
+ConflictKey BoundOperation::hash_selecting_value(const UniqueKey& key) const {
+  return hash_unique_value(table_, key, [&](std::size_t position, auto) {
+    return find_constant(operation_.key.values[position]).value();
+  });
 }
 
 bool BoundOperation::assigns_unique_column(const std::vector<Assignment>& assignments) const {

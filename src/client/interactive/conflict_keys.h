@@ -51,6 +51,9 @@ class BoundOperation {
   [[nodiscard]] std::optional<ValueView> find_column_value(std::uint16_t column_index) const;
   // Returns the key of each known prefix of the primary key, from the empty one on.
   [[nodiscard]] ConflictKeys list_prefix_keys() const;
+  // Returns the unique key by whose constant values the operation selects its row, or null.
+  [[nodiscard]] const UniqueKey* find_selecting_key() const;
+  [[nodiscard]] ConflictKey hash_selecting_value(const UniqueKey& key) const;
   void add_unique_conflict_keys(StepKeys& keys, bool checks_unique_keys) const;
 
   const Table& table_;
