@@ -81,6 +81,9 @@ struct SliceReply {
   TrailingBytes index_changes{};
 };
 
+// Of one owner in a partition. Each write of a swept table is evaluated for each sweep.
+inline constexpr std::size_t kMaxSweepCount = 64;
+
 inline constexpr std::chrono::milliseconds kSliceRenewalInterval{500};
 // A primary discards the slices of an owner that has been silent for this long.
 inline constexpr std::chrono::seconds kSliceExpiryTimeout{5};

@@ -162,6 +162,7 @@ void SlicedTransaction::start_round(Round round) {
   round_ = std::move(round);
   for (Partition& partition : partitions_) {
     partition.is_done = false;
+    partition.deadline.reset();
     partition.round_reply_count = 0;
   }
   client_.post([self = shared_from_this()](ClientComponents&) { self->continue_round(); });
@@ -192,8 +193,9 @@ void SlicedTransaction::send_slice(PartitionId id, SliceRequest request) {
   request.owner = options_.owner;
   request.index = partition.next_index;
   request.previous_token = partition.token;
+  partition.deadline = partition.deadline.value_or(components_.context.compute_deadline(timeout_));
   components_.dispatcher.submit_query<SliceReply>(
-      {id, components_.context.compute_deadline(), Admission::kUnlimited}, request,
+      {id, *partition.deadline, Admission::kUnlimited}, request,
       [self = shared_from_this(), id, storage](const Result<SliceReply>& reply) {
         self->handle_reply(id, reply);
       });
@@ -232,6 +234,7 @@ Status SlicedTransaction::record_reply(PartitionId id, const SliceReply& reply) 
                             batch->get_byte_count(), options_.max_batch_bytes);
   }
   Partition& partition = partitions_[id.value];
+  partition.deadline.reset();
   ++partition.next_index;
   ++partition.round_reply_count;
   partition.token = reply.token;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/slices/slice_batch.h"
+#include "common/time.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb {
@@ -35,6 +36,9 @@ class SlicedTransaction : public std::enable_shared_from_this<SlicedTransaction>
   // row stays locked.
   [[nodiscard]] bool can_continue() const { return failure_.is_ok() && !round_; }
 
+  // For each later slice, including its waits. Zero is the default of the client.
+  void set_timeout(Duration timeout) { timeout_ = timeout; }
+
   void execute_batch(const std::shared_ptr<SliceBatch>& batch, StatusCallback callback);
   // Fails with kConflict if a result would now be different.
   void validate_results(StatusCallback callback) { validate(false, std::move(callback)); }
@@ -60,6 +64,7 @@ class SlicedTransaction : public std::enable_shared_from_this<SlicedTransaction>
   struct Partition {
     std::uint32_t next_index = 0;
     std::uint64_t token = 0;
+    std::optional<TimePoint> deadline;  // Of a slice that waits for other transactions.
     bool is_busy = false;
     bool is_done = false;  // With the current round, if that has one goal for each partition.
     std::uint32_t round_reply_count = 0;
@@ -86,6 +91,7 @@ class SlicedTransaction : public std::enable_shared_from_this<SlicedTransaction>
   std::vector<Partition> partitions_;
   std::optional<Round> round_;
   std::size_t busy_count_ = 0;
+  Duration timeout_{};
   Status failure_;
   Status read_error_;           // Of the current batch.
   bool has_late_rows_ = false;  // Of the current range.

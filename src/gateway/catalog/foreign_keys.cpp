@@ -133,17 +133,17 @@ std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const Schema
     if (key.kind != TableAddition::Kind::kPartialKey) {
       continue;
     }
-    const auto make_statement = [&](bool /*is_array*/) {
+    const auto make_statement = [&](bool is_array) {
       return fmt::format(
-          "IF (SELECT count(*) FROM {} AND ({})) > 1 THEN RAISE unique_violation USING MESSAGE = "
+          "IF (SELECT count(*) > {} FROM {} AND ({})) THEN RAISE unique_violation USING MESSAGE = "
           "{}; END IF;",
-          select_matching_rows(table.get_real_name(), key.columns, false), key.text,
+          is_array ? fmt::format("count(DISTINCT t.{})", quote_sql_name(key.columns[0])) : "1",
+          select_matching_rows(table.get_real_name(), key.columns, is_array), key.text,
           quote_sql_string(
               fmt::format("duplicate key value violates unique constraint \"{}\"", key.name)));
     };
     RowTrigger& trigger =
         triggers.emplace_back(make_trigger(table, key.columns, make_statement, schema));
-    trigger.array_routine = nullptr;
     trigger.is_partial_key = true;
   }
   return triggers;

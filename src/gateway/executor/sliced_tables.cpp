@@ -63,7 +63,12 @@ void SlicedTables::add_step(Batch& batch, const Step& step) {
   const OperationKind kind = step.operation->operation.kind;
   batch.has_write |= kind != OperationKind::kRead;
   batch.changes_existing_rows |= kind != OperationKind::kRead && kind != OperationKind::kInsert;
-  range_count_ += step.is_range() ? 1 : 0;
+  // Unlike a refusal of the cluster, this leaves the slices usable for a plan without the index.
+  if (step.is_range() && range_count_ + ++batch.range_count > kMaxSweepCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded,
+                   "the number of ranges in a transaction with a large statement exceeds {}",
+                   kMaxSweepCount);
+  }
   parameters_.assign(step.values.begin(), step.values.end());
   throw_if_error(operations.add_operation(find_program(step), parameters_));
   check_buffer_size(operations.get_byte_count(), "a large statement", kMaxLargeStatementBytes);
@@ -81,6 +86,7 @@ Status SlicedTables::wait_for_call(Start start) {
   task_.check_interrupts();
   check_usable();
   has_failed_ = true;
+  transaction_->set_timeout(task_.get_remaining_time());
   Status status = task_.wait_for_callback<Status>(start);
   has_failed_ = !transaction_->can_continue();
   return status;
@@ -89,6 +95,7 @@ Status SlicedTables::wait_for_call(Start start) {
 void SlicedTables::execute_batch(const Batch& batch, SliceBatch::ResultVisitor visit) {
   const Table& table = *batch.table->definition;
   written_tables_.push_back(batch.has_write ? batch.table->get_name() : "");
+  range_count_ += batch.range_count;
   last_write_end_ = batch.has_write ? written_tables_.size() : last_write_end_;
   if (batch.has_write && written_names_.insert(batch.table->get_name()).second) {
     cluster_.row_locks.wait_for_current_holders(get_table_conflict_key(table), task_);

@@ -20,6 +20,7 @@ class SlicedTables {
     std::shared_ptr<SliceBatch> operations;
     SqlTablePointer table{};
     bool has_write = false;
+    std::size_t range_count = 0;
     bool changes_existing_rows = false;
     std::map<std::size_t, SqlError> deferred_errors{};  // By operation index.
   };

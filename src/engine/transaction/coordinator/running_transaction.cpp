@@ -329,7 +329,7 @@ bool RunningTransaction::run_phase() {
       stalled_partitions_.clear();
       return get_fields().flags.slice_owner == 0 || send_final_prepares();
     case Phase::kRunning:
-      return run_stage();
+      return (get_fields().flags.slice_owner == 0 || check_final_prepares()) && run_stage();
   }
   return false;
 }
@@ -340,6 +340,17 @@ bool RunningTransaction::send_final_prepares() {
     get_attempt().send_step(build_step(partition, StepKind::kPrepareSlices, partition_count));
   }
   return true;
+}
+
+// Its other steps might never end, because they retry while older slices lock their rows.
+bool RunningTransaction::check_final_prepares() {
+  const Failure failure = get_attempt().get_totals().failure;
+  if (failure.status.get_code() != ErrorCode::kConflict ||
+      failure.operation_index != kNoOperationIndex) {
+    return true;
+  }
+  refuse(RefusalReason::kInvalid, failure.status);
+  return false;
 }
 
 bool RunningTransaction::admit_at_home() {
@@ -492,6 +503,11 @@ void RunningTransaction::finish_read(Barrier barrier) {
 
 void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others, ByteView ranges,
                                       const LockList& locks) {
+  if (key_hash >= kFirstSliceKey && key_hash < kFirstRetrySlotKey &&
+      get_fields().flags.lease.mode == LeaseMode::kExclusiveIfFree) [[unlikely]] {
+    refuse(RefusalReason::kInvalid, {ErrorCode::kConflict, "a large statement has locked the row"});
+    return;
+  }
   switch (primary_.waiters.add_waiter(key_hash, {get_attempt().get_id(),
                                                  age_,
                                                  get_attempt().has_locking_steps(),

@@ -202,6 +202,8 @@ class RunningTransaction {
   bool run_phase();
   // Returns true, like a stage that has sent steps.
   bool send_final_prepares();
+  // Returns false, and refuses the request, if a final prepare has had a conflict.
+  bool check_final_prepares();
   // Returns true if the transaction waited for the vote of an offline group, and has now ended.
   bool refuse_if_offline();
   [[nodiscard]] LeaseTable::Requester get_lease_requester() const;

@@ -100,7 +100,7 @@ Status SliceBuilder::run_operation(const CompiledProgram& compiled,
   SliceItem item{SliceItemKind::kTooLarge};
   if (store != nullptr && !(output_.exceeds_budget && source.key_kind == KeyKind::kPrefix)) {
     const bool is_lookup = source.unique_key != nullptr && !program.get_routes()[0].hint;
-    const bool uses_keys = source.unique_key == nullptr && reads_only_keys(source);
+    const bool uses_keys = reads_only_keys(source);
     if (is_lookup && output_.has_stale_hint) {
       status_ = {};
     }
@@ -395,10 +395,12 @@ void SliceBuilder::add_table(const Table& table, std::uint32_t moved_indexes) {
 }
 
 SliceRead SliceBuilder::describe_read(const RowRead& read, bool reads_only_keys) const {
-  return {read.table,
-          reads_only_keys && !read.is_prefix &&
-              store_.find_table(read.table)->find_row(read.key) != nullptr,
-          read.is_prefix, read.key};
+  const TableStore& rows = *store_.find_table(read.table);
+  const bool is_unique_entry = rows.get_table().key_columns.empty();
+  return {
+      read.table,
+      reads_only_keys && !read.is_prefix && !is_unique_entry && rows.find_row(read.key) != nullptr,
+      read.is_prefix, read.key};
 }
 
 bool SliceBuilder::is_full() const {

@@ -13,8 +13,6 @@ constexpr Duration kMaxWait = 1200ms;
 // The transaction for which a new one is delayed may be waiting for it elsewhere.
 constexpr Duration kMaxStartDelay = 1s;
 constexpr std::size_t kMaxOwnerCount = 256;
-// Each write of a swept table is evaluated for each sweep.
-constexpr std::size_t kMaxSweepCount = 64;
 constexpr std::size_t kBytesPerLock = 80;
 // Locked keys and results may take this many times the limit of the writes.
 constexpr std::size_t kTotalBytesFactor = 4;

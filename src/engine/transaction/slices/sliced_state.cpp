@@ -57,6 +57,12 @@ std::optional<std::uint64_t> SlicedStateTable::find_wait_key(TableId table, Slic
   return find_among_users(table, owner, [&](const SlicedState& state, const auto&... arguments) {
     const std::optional<std::uint64_t> wait_key = find(state, arguments...);
     state.has_blocked |= wait_key.has_value();
+    // Wait-die, because the commit of that one may need the slices of this one.
+    if (const auto own = wait_key && state.owner < owner ? states.find(owner) : states.end();
+        own != states.end() && state.phase < SlicedState::Phase::kApplying &&
+        state.has_all_locks()) {
+      own->second.failure = {ErrorCode::kConflict, "an older large statement has locked a row"};
+    }
     return wait_key;
   });
 }

@@ -51,7 +51,7 @@ struct SlicedState {
   SliceLocks locks;
   std::vector<std::unique_ptr<Sweep>> sweeps;
   std::optional<Reservation> reservation;
-  Status failure;  // Why it cannot commit.
+  mutable Status failure;  // Why it cannot commit.
   // Of all slices so far.
   std::size_t written_bytes = 0;
   std::size_t total_bytes = 0;
@@ -82,7 +82,8 @@ class SlicedStateTable final : public SliceLockIndex {
   std::map<SliceOwner, SlicedState> states;
 
  private:
-  // Like find_among_users, for a transaction without slices.
+  // Like find_among_users, for a request that is no slice. If it is the commit of `owner` and meets
+  // an older sliced transaction, `owner` fails.
   template <typename Find>
   std::optional<std::uint64_t> find_wait_key(TableId table, SliceOwner owner, Find find) const;
   // Calls `find` with each transaction other than `owner` that uses `table`, until it has a result.

@@ -28,9 +28,15 @@ std::string make_keyed_program(ByteView encoded, const CompiledProgram& compiled
 
 bool reads_only_keys(const CompiledOperation& operation) {
   ColumnMask other_columns = operation.read_columns;
-  for (const std::uint16_t column_index : operation.table->key_columns) {
-    other_columns &=
-        column_index < kDistinctColumnBitCount ? ~get_column_bit(column_index) : ~ColumnMask{0};
+  const auto remove_columns = [&](std::span<const std::uint16_t> columns) {
+    for (const std::uint16_t column_index : columns) {
+      other_columns &=
+          column_index < kDistinctColumnBitCount ? ~get_column_bit(column_index) : ~ColumnMask{0};
+    }
+  };
+  remove_columns(operation.table->key_columns);
+  if (operation.unique_key != nullptr) {
+    remove_columns(operation.unique_key->columns);  // The lock of its entry protects them.
   }
   return other_columns == 0 && !operation.is_write() && !operation.reads_version &&
          is_key_order(operation.index);

@@ -1,0 +1,3 @@
+# TXN6
+
+See [TXN19](TXN19.md), which has the same cause.
