@@ -165,3 +165,34 @@ def test_subscription_has_only_the_net_changes_of_a_large_transaction(shared_clu
     changes = [json.loads(line) for line in output.splitlines()]
     assert collections.Counter(change["operation"] for change in changes) == {
         "insert": 2250, "update": 2251, "delete": 249}
+
+
+@pytest.mark.parametrize("action, row_count", [("CASCADE", 2500), ("SET NULL", 2500),
+                                               ("NO ACTION", 0), ("NO ACTION", 1)])
+def test_large_delete_follows_a_foreign_key_with_an_index(items, action, row_count):
+    items.create_tables(
+        f"CREATE TABLE part (id int PRIMARY KEY, item int REFERENCES item ON DELETE {action})",
+        "CREATE INDEX ON part (item)")
+    items(f"INSERT INTO part SELECT n, 2501 - n FROM generate_series(1, {row_count}) n",
+          "DELETE FROM item WHERE id > 100", SUMMARY, "SELECT count(*), sum(item) FROM part")
+
+
+def test_large_writes_keep_a_partial_unique_index(items):
+    items.create_tables("CREATE TABLE line (id int PRIMARY KEY, number int, is_active boolean)",
+                        "CREATE UNIQUE INDEX ON line (number) WHERE is_active")
+    for sql in [f"INSERT INTO line SELECT n, n % 2000, n <= 2000 FROM {SERIES}",
+                "UPDATE line SET is_active = id > 400", "UPDATE line SET is_active = id > 500",
+                f"INSERT INTO line SELECT -n, n + 1998, true FROM {SERIES}",
+                "INSERT INTO line VALUES (0, 5000, true), (-1, 5000, true)",
+                "INSERT INTO line VALUES (0, 5000, true), (-1, 5000, false), (-2, 5001, true)"]:
+        items(sql, "SELECT count(*), sum(number) FROM line WHERE is_active")
+
+
+def test_writes_by_different_unique_values_do_not_depend_on_each_other(items):
+    items("BEGIN", "WITH debit AS (UPDATE item SET amount = amount - 1 WHERE code = 5 RETURNING 1) "
+          "UPDATE item SET amount = amount + (SELECT count(*) FROM debit) WHERE code = 6",
+          *(f"UPDATE item SET amount = amount * 2 WHERE code = {code % 20} RETURNING amount"
+            for code in range(45)),
+          "UPDATE item SET amount = 1 WHERE id = 7", "UPDATE item SET code = -8 WHERE code = 8",
+          *(f"SELECT amount FROM item WHERE {key}" for key in ["code = 7", "code = -8", "id = 6"]),
+          "COMMIT", SUMMARY)

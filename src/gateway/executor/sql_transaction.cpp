@@ -193,11 +193,16 @@ void SqlTransaction::commit() {
   if (commit_epoch_) {
     return;
   }
+  check_explicit_locks();
   if (slices_) {
     return commit_with_slices();
   }
   // All results of a read-only transaction held at its last validation.
   if (!id_ && !steps_.get_dependencies().has_write()) {
+    // A write of another gateway may have passed the lease of a locked row.
+    if (requires_explicit_locks_ && explicit_holder_ && steps_.size() > 0) {
+      check_result(submit_steps(steps_.select_observations(), Mode::kDryRun));
+    }
     if (waits_for_durability_ && needs_durable_reads_ && read_epoch_ != Epoch()) {
       cluster_.wait_until_durable(task_, std::exchange(read_epoch_, Epoch()));
     }
@@ -235,7 +240,9 @@ bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<ConflictKey> k
     return false;
   }
   share_table_lock(table);
-  return row_locks_.acquire_locks(std::move(keys));
+  const bool has_new_lock = row_locks_.acquire_locks(std::move(keys));
+  record_explicit_lock();
+  return has_new_lock;
 }
 
 bool SqlTransaction::try_lock_row(const SqlTablePointer& table, ConflictKey lock_key,
@@ -244,6 +251,7 @@ bool SqlTransaction::try_lock_row(const SqlTablePointer& table, ConflictKey lock
   if (!row_locks_.try_acquire_lock(lock_key)) {
     return false;
   }
+  record_explicit_lock();
   if (leases_ == nullptr || ++tried_lease_count_ > kMaxTriedLeaseCount) {
     return true;
   }
@@ -546,7 +554,8 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     commit_locks.acquire_locks_together(std::move(request.written_keys));
   }
   // Taken last, so that its owner waits for no other lock of the gateway.
-  RowLockSet admission(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_);
+  RowLockSet admission(cluster_.row_locks, RowLockTable::Mode::kExclusive, task_,
+                       RowLockTable::Scope::kQueue);
   if (request.is_wide && (leases_ == nullptr || !leases_->has_leases())) {
     admission.acquire_locks({cluster_.wide_request_count++ % kWideRequestQueueCount});
   }
@@ -561,6 +570,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     task_.check_interrupts();
     if (is_commit) {
       task_.check_access();
+      check_gateway_locks();
     }
     for (const SqlTable* table : request.tables) {
       cluster_.schema.check_current(*table);

@@ -6,7 +6,7 @@
 #include "client/interactive/transaction_leases.h"
 #include "gateway/executor/sliced_tables.h"
 #include "gateway/executor/step_list.h"
-#include "gateway/runtime/cluster_context.h"
+#include "gateway/runtime/advisory_locks.h"
 #include "tessdb/read_snapshot.h"
 
 namespace tessdb::gateway {
@@ -75,7 +75,10 @@ class SqlTransaction {
   std::optional<Epoch> commit_and_restart();
   // Continues as an empty transaction after a SingleProgram whose request has written nothing.
   void discard_program();
-  // Takes the gateway's locks until the transaction ends. Returns true if one of them is new.
+  // From now on, a commit fails with 40001 if a lock of FOR UPDATE or an advisory lock was lost.
+  void require_explicit_locks() { requires_explicit_locks_ = true; }
+  // Takes the gateway's locks of FOR UPDATE until the transaction ends. Returns true if one of them
+  // is new.
   bool lock_rows(const SqlTable& table, std::vector<ConflictKey> keys);
   // Extends the locks of these rows to the cluster, unless there are too many. A session takes them
   // after those of its gateway, which avoids deadlocks between the two.
@@ -91,7 +94,7 @@ class SqlTransaction {
   // application avoids deadlocks.
   bool lock_written_rows(std::span<const Step> pending_steps);
   bool lock_selected_rows(const Step& step);
-  // Takes a lock of the gateway that stands for no row, until the transaction ends.
+  // Takes a lock that stands for no row, until the transaction ends.
   void take_advisory_lock(std::uint64_t key);
 
   // Precedes a statement of the client, unlike begin_statement, which also precedes nested ones.
@@ -100,12 +103,15 @@ class SqlTransaction {
     locks_writes_ = locks_writes;
     client_statement_index_ = steps_.size();
     has_client_statement_conflict_ = false;
+    undo_actions_.clear();
   }
   // Returns true if a conflict has invalidated only results of that statement.
   [[nodiscard]] bool has_client_statement_conflict() const {
     return has_client_statement_conflict_;
   }
-  [[nodiscard]] bool can_restart() const { return !id_ && !slices_ && !commit_epoch_; }
+  [[nodiscard]] bool can_restart() const {
+    return !id_ && !slices_ && !commit_epoch_ && !has_lost_lock();
+  }
   // Forgets all steps, but keeps the locks and leases. Precondition: can_restart().
   void restart();
 
@@ -146,6 +152,8 @@ class SqlTransaction {
   [[nodiscard]] bool can_enlarge_statement() const {
     return !can_outlive_error_ && size_ != StatementSize::kLarge && can_discard_statement();
   }
+
+  [[nodiscard]] bool is_large() const { return size_ == StatementSize::kLarge; }
 
   // large_statements.cpp
   // Returns false if the statement has written slices that an earlier one has opened.
@@ -197,6 +205,12 @@ class SqlTransaction {
   // Undoes the writes of the steps from `step_count` on. What they have revealed is still
   // validated.
   void roll_back_steps(std::size_t step_count);
+
+  // For the effects outside tables that an exception handler undoes.
+  void add_undo_action(std::function<void()> action) { undo_actions_.push_back(std::move(action)); }
+  [[nodiscard]] std::size_t get_undo_count() const { return undo_actions_.size(); }
+  // Runs and removes the actions from `count` on, the last one first.
+  void run_undo_actions(std::size_t count);
 
   [[nodiscard]] bool is_empty() const { return steps_.size() == 0 && !slices_; }
   [[nodiscard]] bool has_id() const { return id_.has_value(); }
@@ -273,6 +287,13 @@ class SqlTransaction {
   void forget_commit();
 
   // write_locks.cpp
+  void record_explicit_lock();
+  [[nodiscard]] bool has_lost_lock() const {
+    return has_lost_advisory_lock_ || (explicit_holder_ && explicit_holder_->is_revoked);
+  }
+  // Both throw 40001 after require_explicit_locks. The second also asks the cluster.
+  void check_gateway_locks() const;
+  void check_explicit_locks();
   // Both return true if a lock is new.
   bool take_write_locks(std::span<Step> steps);
   bool take_gateway_lock(const Step& step);
@@ -322,7 +343,11 @@ class SqlTransaction {
   std::span<const SqlTablePointer> unconfirmed_tables_;
   RowLockSet row_locks_;
   std::map<ConflictKey, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
-  std::optional<TransactionId> id_;                // From get_or_create_id.
+  RowLockTable::HolderPointer
+      explicit_holder_;  // Of the first lock that a statement has asked for.
+  std::optional<AdvisoryLocks> advisory_locks_;
+  std::vector<std::function<void()>> undo_actions_;  // Of the client's statement.
+  std::optional<TransactionId> id_;                  // From get_or_create_id.
   std::optional<TransactionId> last_commit_id_;
   std::optional<TransactionId> previous_commit_id_;  // The unreported one before that.
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
@@ -335,6 +360,8 @@ class SqlTransaction {
   std::set<ConflictKey> write_lock_keys_;
   bool has_client_statement_conflict_ = false;
   bool locks_writes_ = false;
+  bool requires_explicit_locks_ = false;
+  bool has_lost_advisory_lock_ = false;
   bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;
 };

@@ -30,6 +30,12 @@ void SqlTransaction::roll_back_steps(std::size_t step_count) {
   }
 }
 
+void SqlTransaction::run_undo_actions(std::size_t count) {
+  for (; undo_actions_.size() > count; undo_actions_.pop_back()) {
+    undo_actions_.back()();
+  }
+}
+
 void SqlTransaction::throw_validated_error(const Evaluation& failure, std::size_t first_index) {
   const std::uint32_t failed_index = failure.find_failed_step()->index;
   const bool is_duplicate = failure.result.get_code() == ErrorCode::kDuplicateKey;

@@ -2,6 +2,7 @@
 // locks each of them. Here a write takes a lock only if a concurrent one would fail the commit.
 
 #include "gateway/executor/sql_transaction.h"
+#include "io/poller.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -64,9 +65,14 @@ bool SqlTransaction::lock_written_rows(std::span<const Step> pending_steps) {
 
 // The owner of the gateway's lock may be waiting for this transaction's shared leases.
 bool SqlTransaction::take_gateway_lock(const Step& step) {
-  return write_lock_keys_.insert(step.lock_key).second &&
-         ((leases_ != nullptr && leases_->has_shared_leases()) ||
-          lock_rows(*step.table, {step.lock_key}));
+  if (!write_lock_keys_.insert(step.lock_key).second) {
+    return false;
+  }
+  if (leases_ != nullptr && leases_->has_shared_leases()) {
+    return true;
+  }
+  share_table_lock(*step.table);
+  return row_locks_.acquire_locks({step.lock_key});
 }
 
 bool SqlTransaction::lock_selected_rows(const Step& step) {
@@ -87,10 +93,37 @@ bool SqlTransaction::lock_selected_rows(const Step& step) {
 
 void SqlTransaction::take_advisory_lock(std::uint64_t key) {
   constexpr std::uint64_t kKeyMask = 0x9E37'79B9'7F4A'7C15;  // The lowest keys are in use.
-  if (write_lock_keys_.size() < kMaxLockingStepCount &&
-      write_lock_keys_.insert(key ^ kKeyMask).second) {
-    row_locks_.acquire_locks({key ^ kKeyMask});
+  if (!advisory_locks_) {
+    advisory_locks_.emplace(cluster_, task_);
   }
+  if (!advisory_locks_->has_lock(key)) {
+    // The gateway's lock orders its own sessions, so that only one of them polls the cluster.
+    const TimePoint start_time = read_clock();
+    row_locks_.acquire_locks({key ^ kKeyMask});
+    record_explicit_lock();
+    advisory_locks_->acquire_lock(key, start_time);
+  }
+}
+
+void SqlTransaction::record_explicit_lock() {
+  if (!explicit_holder_) {
+    explicit_holder_ = row_locks_.get_holder();
+  }
+}
+
+void SqlTransaction::check_gateway_locks() const {
+  if (requires_explicit_locks_ && has_lost_lock()) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "another transaction has taken a lock of this one after waiting for {} s",
+                   RowLockTable::kLockLease / 1s);
+  }
+}
+
+void SqlTransaction::check_explicit_locks() {
+  if (requires_explicit_locks_ && advisory_locks_) {
+    has_lost_advisory_lock_ = !advisory_locks_->are_locks_held();
+  }
+  check_gateway_locks();
 }
 
 bool SqlTransaction::take_write_locks(std::span<Step> steps) {

@@ -55,14 +55,16 @@ void ClientStream::request_drain() {
   }
 }
 
-void ClientStream::wait_while_idle(bool is_in_transaction) {
+void ClientStream::wait_while_idle(bool is_in_transaction, Duration timeout) {
   task_.set_unreported_commit(std::nullopt);
   if (input_offset_ == input_.size()) {
     is_between_transactions_ = !is_in_transaction;
     if (is_draining_) {
       request_drain();
     }
+    idle_deadline_ = timeout == Duration::zero() ? kNever : read_clock() + timeout;
     peek_bytes(1);
+    idle_deadline_ = kNever;
     is_between_transactions_ = false;
     task_.discard_cancel_request();
   }
@@ -172,8 +174,12 @@ void ClientStream::send_bytes(Buffer& bytes) {
 }
 
 void ClientStream::wait_for_event() {
-  task_.wait_for_wake(deadline_);
+  task_.wait_for_wake(std::min(deadline_, idle_deadline_));
   task_.check_shutdown();
+  if (idle_deadline_ != kNever && !is_readable_ && read_clock() >= idle_deadline_) {
+    throw ConnectionEnd(sqlstate::kIdleInTransactionTimeout,
+                        "terminating connection due to idle-in-transaction timeout");
+  }
   if (deadline_ != kNever && read_clock() >= deadline_) {
     throw ConnectionEnd(sqlstate::kProtocolViolation, "authentication timed out");
   }

@@ -37,7 +37,8 @@ class ClientStream {
   ByteView read_startup_packet();
   // Call it when the client has all answers. Unless the next message has begun to arrive, waits for
   // that and discards cancel requests, because they found no statement to cancel.
-  void wait_while_idle(bool is_in_transaction = true);
+  // After a `timeout` other than zero, it ends the session with 25P03.
+  void wait_while_idle(bool is_in_transaction = true, Duration timeout = {});
   FrontendMessage peek_message();
   FrontendMessage read_message();
 
@@ -62,6 +63,7 @@ class ClientStream {
   Buffer encrypted_output_;
   std::size_t max_message_size_ = 10'000;
   TimePoint deadline_ = kNever;
+  TimePoint idle_deadline_ = kNever;
   bool is_readable_ = true;
   bool has_hung_up_ = false;
   bool is_draining_ = false;

@@ -301,7 +301,10 @@ void QueryProtocol::send_ready() {
   if (latency_ != nullptr && request_time_ != kNever) {
     latency_->record_latency(read_clock() - request_time_);
   }
-  stream_.wait_while_idle(session_.get_state() != SqlSession::State::kIdle);
+  const bool is_in_block = session_.get_state() != SqlSession::State::kIdle;
+  stream_.wait_while_idle(is_in_block, is_in_block ? session_.get_settings().get_duration(
+                                                         Setting::kIdleTransactionTimeout)
+                                                   : Duration::zero());
   request_time_ = read_clock();
 }
 

@@ -120,6 +120,7 @@ class Interpreter {
   const RoutineStatement* run_handled_block(const RoutineStatement& block) {
     SqlTransaction& transaction = context_.transaction;
     const std::size_t step_count = transaction.get_steps().size();
+    const std::size_t undo_count = transaction.get_undo_count();
     std::optional<SqlError> failure;
     try {
       const absl::Cleanup leave_block = [&, outer = std::exchange(has_savepoint_, true)] {
@@ -132,6 +133,7 @@ class Interpreter {
       }
       failure = error;
     }
+    transaction.run_undo_actions(undo_count);
     transaction.discard_unexecuted_steps();
     if (transaction.get_steps().size() > step_count) {
       transaction.roll_back_steps(step_count);
@@ -194,10 +196,10 @@ class Interpreter {
       context_.transaction.begin_statement(has_savepoint_);
       const auto prepare = [&](AccessPolicy access) {
         return compute_with_fresh_schema(context_.cluster, context_.task, [&] {
-          return prepare_query(
-              query,
-              {body_, types_, context_.cluster.schema, context_.evaluator.get_format_context()},
-              access);
+          return prepare_query(query,
+                               {body_, types_, context_.cluster.schema,
+                                context_.evaluator.get_session().get_format_context()},
+                               access);
         });
       };
       std::shared_ptr<const PreparedQuery> prepared = prepare(AccessPolicy::kAny);
@@ -211,7 +213,9 @@ class Interpreter {
       } catch (const SqlError& error) {
         const bool has_fallback = error.code == sqlstate::kProgramLimitExceeded &&
                                   (fallback == AccessPolicy::kNoEnumeration ||
-                                   (fallback == AccessPolicy::kRangeWrite && !has_savepoint_));
+                                   (fallback == AccessPolicy::kRangeWrite && !has_savepoint_) ||
+                                   (fallback == AccessPolicy::kNoIndex && !has_savepoint_ &&
+                                    (policy.is_large() || context_.transaction.is_large())));
         const bool becomes_large = error.code == sqlstate::kProgramLimitExceeded &&
                                    prepared->plan->has_write() && !policy.is_large() &&
                                    context_.transaction.can_enlarge_statement();

@@ -73,6 +73,8 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, Scope scope, Sessi
     shard.pass_on_lock(key, lock);
   };
   TimePoint arrival_time = read_clock();
+  const TimePoint start_time = arrival_time;
+  const TimePoint deadline = scope == Scope::kQueue ? kNever : task.get_lock_deadline(start_time);
   while (true) {
     // The loser of a deadlock gives the winner a whole lease.
     if (renew_holder(holder, task)) {
@@ -85,12 +87,15 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, Scope scope, Sessi
       return true;
     }
     task.check_interrupts();
+    if (deadline != kNever) {
+      task.check_lock_timeout(start_time);
+    }
     guard.unlock();
     if (scope == Scope::kTable) {
       revoke_deadlocked_holders({key, mode}, task);
       task.wait_interruptibly(read_clock() + 1ms);
     } else {
-      task.wait_interruptibly(is_first ? lease_end : kNever);
+      task.wait_interruptibly(std::min(is_first ? lease_end : kNever, deadline));
     }
     guard.lock();
   }
@@ -134,7 +139,8 @@ void RowLockTable::wait_for_current_holders(std::uint64_t key, SessionTask& task
       holders.assign(entry->second.committers.begin(), entry->second.committers.end());
     }
   }
-  const TimePoint lease_end = read_clock() + kLockLease;
+  const TimePoint start_time = read_clock();
+  const TimePoint lease_end = start_time + kLockLease;
   for (const std::weak_ptr<Holder>& reference : holders) {
     for (HolderPointer holder; (holder = reference.lock()) && !holder->is_revoked;) {
       if (read_clock() >= lease_end) {
@@ -142,6 +148,7 @@ void RowLockTable::wait_for_current_holders(std::uint64_t key, SessionTask& task
       } else {
         holder = nullptr;
         revoke_deadlocked_holders({key, Mode::kExclusive}, task);
+        task.check_lock_timeout(start_time);
         task.sleep_for(1ms);
       }
     }

@@ -11,10 +11,10 @@
 
 namespace tessdb::gateway {
 
-// The locks of SELECT ... FOR UPDATE, among the sessions of one gateway. They only prevent
-// conflicts; correctness comes from the validation at the commit. So a lock can be taken from its
-// owner. When others have waited for kLockLease, the owner loses all of its locks, and that also
-// ends deadlocks. Thread-safe.
+// The locks of SELECT ... FOR UPDATE, among the sessions of one gateway. A lock can be
+// taken from its owner, because the commit validates the rows and fails after such a loss. When
+// others have waited for kLockLease, the owner loses all of its locks, and that also ends
+// deadlocks. Thread-safe.
 class RowLockTable {
  public:
   static constexpr Duration kLockLease = 1s;
@@ -24,8 +24,9 @@ class RowLockTable {
     kExclusive,
   };
 
-  enum class Scope : bool {
+  enum class Scope : std::uint8_t {
     kRow,
+    kQueue,  // It only orders requests, so it has no lock timeout.
     // It covers rows that its holder does not use. So a holder that waits for a session, directly
     // or through others, loses it at once when that session needs it.
     kTable,
@@ -40,7 +41,8 @@ class RowLockTable {
 
   // Waits in arrival order, unless the lock is free and `overtakes_waiters`.
   // Returns false, without an effect, if `task` owns the lock already.
-  // Replaces `holder` if it is null or revoked. Throws 57014 if the statement is cancelled.
+  // Replaces `holder` if it is null or revoked. Throws 57014 if the statement is cancelled, and
+  // 55P03 after its lock timeout.
   bool acquire_lock(std::uint64_t key, Mode mode, Scope scope, SessionTask& task,
                     HolderPointer& holder, bool overtakes_waiters);
   // Takes a row's lock in Mode::kExclusive if it is free. Returns true if `task` now owns it.
@@ -105,6 +107,8 @@ class RowLockSet {
   // Returns false if another session holds the lock. Precondition: the mode is kExclusive.
   bool try_acquire_lock(std::uint64_t key);
   void release_lock(std::uint64_t key);
+  // Returns the holder of the last acquired lock.
+  [[nodiscard]] const RowLockTable::HolderPointer& get_holder() const { return holder_; }
 
  private:
   void release_all_locks();

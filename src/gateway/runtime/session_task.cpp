@@ -64,6 +64,12 @@ void SessionTask::begin_statement(Duration timeout) {
   statement_deadline_ = timeout == Duration::zero() ? kNever : read_clock() + timeout;
 }
 
+void SessionTask::check_lock_timeout(TimePoint start_time) const {
+  if (read_clock() >= get_lock_deadline(start_time)) {
+    throw SqlError(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+  }
+}
+
 Duration SessionTask::get_remaining_time() const {
   return statement_deadline_ == kNever
              ? Duration::zero()

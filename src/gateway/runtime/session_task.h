@@ -66,6 +66,13 @@ class SessionTask {
   }
   // Returns 08007 after an unreported commit, because any other `error` would deny that commit.
   [[nodiscard]] SqlError mask_error(const SqlError& error) const;
+  // A `timeout` of zero is none.
+  void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
+  // For a wait for a lock that began at `start_time`. The second throws 55P03 after that deadline.
+  [[nodiscard]] TimePoint get_lock_deadline(TimePoint start_time) const {
+    return lock_timeout_ == Duration::zero() ? kNever : start_time + lock_timeout_;
+  }
+  void check_lock_timeout(TimePoint start_time) const;
   // Returns zero if the statement has no timeout.
   [[nodiscard]] Duration get_remaining_time() const;
   // Throws ConnectionEnd with 57P01 after request_shutdown.
@@ -123,6 +130,7 @@ class SessionTask {
   TimePoint wake_time_ = kNever;
   TimePoint yield_time_ = kNever;  // It is set by the first yield_if_due after a wait.
   TimePoint statement_deadline_ = kNever;
+  Duration lock_timeout_{};
 };
 
 }  // namespace tessdb::gateway

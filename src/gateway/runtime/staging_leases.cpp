@@ -15,7 +15,7 @@ TableSchema make_lease_schema() {
   return {.name = kStagingLeaseTable,
           .columns = {{"shard"}, {"name", ValueType::kText}, {"renewal_count"}, {"period_count"}},
           .primary_key = {"shard", "name"},
-          .partition_key = {"shard"}};  // It is always 0.
+          .partition_key = {"shard"}};  // It is 0, except for AdvisoryLocks.
 }
 
 }  // namespace
@@ -71,12 +71,16 @@ Status StagingLeases::renew_lease(const std::string& name, SessionTask& task) {
       result.get_code() != ErrorCode::kUnknownTable) {
     return result.get_status();
   }
+  create_lease_table(task);
+  return execute_program(renewal, {name}, task).get_status();
+}
+
+void StagingLeases::create_lease_table(SessionTask& task) {
   std::ignore = task.wait_for_callback<TransactionResult>(
       [&](auto callback) {
         cluster_.client.create_table_async(make_lease_schema(), std::move(callback));
       },
       SessionTask::Interruptible::kNo);
-  return execute_program(renewal, {name}, task).get_status();
 }
 
 bool StagingLeases::end_lease(const std::string& name, bool drops_table) {

@@ -22,6 +22,9 @@ class StagingLeases {
   // Ends the lease in the background, after dropping the table unless it was published.
   void release_lease(const std::string& name, bool is_published);
 
+  // Has no effect if kStagingLeaseTable exists. The next access to it reports a failure.
+  void create_lease_table(SessionTask& task);
+
   // The body of the thread's background `task`. After request_shutdown, it makes a last attempt to
   // end the released leases. One thread of a gateway suffices for `drops_expired_tables`.
   void maintain_leases(SessionTask& task, Duration lease_duration, bool drops_expired_tables);

@@ -68,6 +68,7 @@ void SqlSession::repeat_block(const SqlError& conflict) {
 }
 
 void SqlSession::commit_block() {
+  get_transaction().require_explicit_locks();
   while (true) {
     std::optional<SqlError> conflict;
     try {

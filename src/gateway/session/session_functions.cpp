@@ -70,7 +70,7 @@ Value SqlSession::get_last_commit_epoch() const {
   return last_commit_epoch_ ? Value(tessdb::to_string(*last_commit_epoch_)) : Value();
 }
 
-// The running statement keeps its time zone and its access mode, and no handler undoes a setting.
+// The running SQL statement keeps its time zone, but not the next one of a function.
 Value SqlSession::apply_set_config(const std::vector<Value>& arguments) {
   if (arguments[0].is_null() || arguments[1].is_null()) {
     throw_unsupported("set_config with NULL");
@@ -81,10 +81,14 @@ Value SqlSession::apply_set_config(const std::vector<Value>& arguments) {
     throw_unsupported(fmt::format("set_config of {}", arguments[0].get_string()), "Use SET.");
   }
   history_.invalidate_later();
+  if (get_transaction().can_outlive_error()) {
+    get_transaction().add_undo_action(settings_.make_undo_action(setting));
+  }
   settings_.set_value(setting, std::string(arguments[1].get_string()),
                       arguments[2].get_view() == ValueView(true)
                           ? SessionSettings::Scope::kTransaction
                           : SessionSettings::Scope::kSession);
+  task_.set_lock_timeout(settings_.get_duration(Setting::kLockTimeout));
   return settings_.get_value(setting);
 }
 

@@ -48,10 +48,10 @@ constexpr SettingInfo kSettings[] = {
     {"default_transaction_isolation", "serializable", kFixed, false, kIsolationLevels},
     {"default_transaction_read_only", "off", kFlag, true},
     {"extra_float_digits", "1", kChoice, false, "|1|2|3|"},
-    {"idle_in_transaction_session_timeout", "0", kDuration},  // Its locks end after 1 s anyway.
+    {"idle_in_transaction_session_timeout", "0", kDuration},
     {"integer_datetimes", "on", kFixed, true},
     {"IntervalStyle", "postgres", kFixed, true, "|postgres|"},
-    {"lock_timeout", "0", kDuration},  // Each wait for a lock ends after its lease anyway.
+    {"lock_timeout", "0", kDuration},
     {"max_identifier_length", "63", kFixed},
     {"row_security", "on", kFlag},  // No table has a policy.
     {"search_path", "public", kFixed, false, "||public|$user,public|public,pg_catalog|"},
@@ -178,6 +178,15 @@ void SessionSettings::set_value(Setting setting, const std::string& value, Scope
     values.after_rollback = values.after_reset = values.current;
   }
   is_changed_in_transaction_ = has_unreported_changes_ = true;
+}
+
+std::function<void()> SessionSettings::make_undo_action(Setting setting) {
+  SettingValues& values = values_[static_cast<std::size_t>(setting)];
+  return [this, &values, current = values.current, after_commit = values.after_commit] {
+    values.current = current;
+    values.after_commit = after_commit;
+    has_unreported_changes_ = true;
+  };
 }
 
 void SessionSettings::reset_value(Setting setting, Scope scope) {

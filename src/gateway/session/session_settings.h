@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <string>
 
 #include "common/buffer.h"
@@ -61,6 +62,8 @@ class SessionSettings {
   absl::TimeZone get_time_zone();
 
   void set_value(Setting setting, const std::string& value, Scope scope);
+  // Returns a function that restores the present value within the current transaction.
+  std::function<void()> make_undo_action(Setting setting);
   void reset_value(Setting setting, Scope scope);
   // Leaves the mode of the current transaction as it is.
   void reset_all();

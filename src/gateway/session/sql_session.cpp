@@ -193,6 +193,7 @@ void SqlSession::begin_statement(const SqlStatement& statement) {
   check_not_failed(statement);
   resume_checks();
   task_.begin_statement(settings_.get_duration(Setting::kStatementTimeout));
+  task_.set_lock_timeout(settings_.get_duration(Setting::kLockTimeout));
   task_.yield_periodically();
   if (!ends_failed_block(statement.node)) {
     task_.check_interrupts();
@@ -457,7 +458,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                  !policy.is_large() && transaction.can_enlarge_statement();
       bool has_fallback = exceeds_limit && plan->fallback && transaction.can_discard_statement();
       if (plan->fallback == AccessPolicy::kNoIndex) {
-        has_fallback &= is_single_read(*plan, context);
+        has_fallback &= is_single_read(*plan, context) || policy.is_large();
       } else if (plan->fallback == AccessPolicy::kRangeWrite) {
         // ROLLBACK TO would have to read all rows of the range.
         has_fallback =

@@ -3,7 +3,6 @@
 A function that sets the subscriber's zone still converts times in the zone of the statement's
 start, so it stores the wrong billing day. The control sets the zone before the call.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

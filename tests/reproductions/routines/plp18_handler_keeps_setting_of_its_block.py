@@ -3,7 +3,6 @@
 A set_config in the failed block stays in force, so the session's later statements use that zone.
 The control does not call set_config.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

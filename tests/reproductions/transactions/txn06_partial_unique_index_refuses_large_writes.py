@@ -2,7 +2,6 @@
 
 Each statement writes 2,100 rows without a duplicate. Control: the unique index has no condition.
 """
-# Known issue: expected to fail.
 
 import psycopg
 

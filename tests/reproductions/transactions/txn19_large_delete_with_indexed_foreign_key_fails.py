@@ -3,7 +3,6 @@
 It deletes 5,000 customers, once with ON DELETE CASCADE and once with an empty referencing table.
 Control: the referencing column has no index.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

@@ -4,7 +4,6 @@
 An open block has inserted 3,000 calls that reference subscribers by a unique key. Another session
 debits one of those subscribers. Control: the foreign key references the primary key.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

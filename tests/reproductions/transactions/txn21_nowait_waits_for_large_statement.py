@@ -3,7 +3,6 @@
 An open block has updated the first 3,000 of 6,000 jobs. In another session, SKIP LOCKED must return
 a job, and NOWAIT must return the row or 55P03, both at once. Control: the block updates 1,000 jobs.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -3,7 +3,6 @@
 Each block updates all 6,000 rows of one table and one row of the other's table. A deadlock must
 fail at most one of them. Control: 1,000 rows, which need no slices.
 """
-# Known issue: expected to fail.
 
 import time
 

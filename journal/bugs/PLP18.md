@@ -1,0 +1,3 @@
+# PLP18
+
+See [PLP17](PLP17.md), which has the same cause.

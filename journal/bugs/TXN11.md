@@ -1,0 +1,12 @@
+# TXN11, KB15: two holders of one advisory lock both committed
+
+- **Found by:** the tester of transactions (a model).
+- **Symptom:** with two gateways, or a holder that took 1.5 s, two clients each debited 60 of 100 on a second connection.
+- **Cause:** the lock was one of a single gateway, and its loss failed nothing.
+- **Fix:** the lock is also a row of `$staging_lease` that names its holder. A waiter overwrites it after 1 s, and `COMMIT` fails
+  with 40001 if a row has another holder. The loss of a gateway's lock of `FOR UPDATE` fails the commit too.
+- **Rejected:** a lease, because its holder cannot learn whether another has passed it. A step of the transaction, because the function
+  can run while the rows of another step are passed on.
+- **Open:** autocommit statements and compiled calls take no advisory lock, which would cost them their single request.
+- **Cost:** two writes and a read for each lock. A gateway that crashes leaves the rows of its locks until their next use.
+- **Test:** `test_advisory_lock_that_another_block_has_taken_fails_its_holder`.

@@ -1,0 +1,110 @@
+#include "gateway/runtime/advisory_locks.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "io/poller.h"
+#include "security/crypto.h"
+
+namespace tessdb::gateway {
+namespace {
+
+constexpr std::size_t kMaxAdvisoryLockCount = 4096;
+constexpr std::uint64_t kAdvisoryShardCount = 1024;
+constexpr Duration kMaxAdvisoryRetryDelay = 16ms;
+constexpr const char* kHolderColumn = "renewal_count";
+constexpr const char* kGrantTimeColumn = "period_count";  // In milliseconds of the cluster's clock.
+
+KeySelector select_lock_row() { return {parameter(0), parameter(1)}; }
+
+}  // namespace
+
+AdvisoryLocks::AdvisoryLocks(ClusterContext& cluster, SessionTask& task)
+    : cluster_(cluster),
+      task_(task),
+      holder_(load_unaligned<std::int64_t>(generate_random_bytes(sizeof(holder_)).data())) {}
+
+AdvisoryLocks::~AdvisoryLocks() {
+  for (const std::uint64_t key : keys_) {
+    release_lock(key);
+  }
+}
+
+void AdvisoryLocks::release_lock(std::uint64_t key) {
+  Program release;
+  release.erase(kStagingLeaseTable, select_lock_row())
+      .skip_unless(column(kHolderColumn) == parameter(2));
+  const std::vector<Value> parameters = list_lock_parameters(key);
+  cluster_.client.execute_async(release,
+                                std::vector<ValueView>(parameters.begin(), parameters.end()), {},
+                                [](const TransactionResult& /*result*/) {});
+}
+
+void AdvisoryLocks::acquire_lock(std::uint64_t key, TimePoint start_time) {
+  if (keys_.size() == kMaxAdvisoryLockCount) {
+    throw SqlError(sqlstate::kProgramLimitExceeded, "the transaction has {} advisory locks",
+                   kMaxAdvisoryLockCount);
+  }
+  // An interrupted request may have taken it.
+  absl::Cleanup release = [&] { release_lock(key); };
+  for (Duration delay = 1ms;
+       !try_acquire_lock(key, read_clock() >= start_time + RowLockTable::kLockLease);
+       delay = std::min(2 * delay, kMaxAdvisoryRetryDelay)) {
+    task_.check_lock_timeout(start_time);
+    task_.sleep_for(delay);
+  }
+  std::move(release).Cancel();
+  keys_.insert(key);
+}
+
+bool AdvisoryLocks::try_acquire_lock(std::uint64_t key, bool may_take_over) {
+  const Expression is_free = !row_exists() || column(kGrantTimeColumn) <= parameter(4);
+  Program acquisition;
+  acquisition.upsert(kStagingLeaseTable, select_lock_row())
+      .set(kHolderColumn, if_else(is_free, parameter(2), column(kHolderColumn)))
+      .set(kGrantTimeColumn, if_else(is_free, parameter(3), column(kGrantTimeColumn)))
+      .returning({new_column(kHolderColumn)});
+  const std::int64_t now = cluster_.client.get_cluster_time().time_since_epoch() / 1ms;
+  std::vector<Value> parameters = list_lock_parameters(key);
+  parameters.emplace_back(now);
+  parameters.emplace_back(may_take_over ? now - RowLockTable::kLockLease / 1ms : 0);
+  TransactionResult result = execute_program(acquisition, parameters);
+  if (result.get_code() == ErrorCode::kUnknownTable) {
+    cluster_.staging_leases.create_lease_table(task_);
+    result = execute_program(acquisition, parameters);
+  }
+  // The transaction itself has written nothing, so this is no 08007.
+  if (result.get_code() == ErrorCode::kOutcomeUnknown) {
+    throw SqlError(sqlstate::kSerializationFailure, "the advisory lock {} was interrupted: {}", key,
+                   result.get_status().get_message());
+  }
+  throw_if_error(result.get_status());
+  return result.has_results() && result[0].get_value(0) == ValueView(holder_);
+}
+
+bool AdvisoryLocks::are_locks_held() {
+  Program read;
+  read.read(kStagingLeaseTable, select_lock_row())
+      .skip_unless(column(kHolderColumn) == parameter(2));
+  return std::ranges::all_of(keys_, [&](std::uint64_t key) {
+    const TransactionResult result = execute_program(read, list_lock_parameters(key));
+    throw_if_error(result.get_status());
+    return result[0].has_row();
+  });
+}
+
+// Shard 0 has the leases of staged tables.
+std::vector<Value> AdvisoryLocks::list_lock_parameters(std::uint64_t key) const {
+  return {static_cast<std::int64_t>(1 + key % kAdvisoryShardCount),
+          fmt::format("advisory lock {}", key), holder_};
+}
+
+TransactionResult AdvisoryLocks::execute_program(const Program& program,
+                                                 const std::vector<Value>& parameters) {
+  const std::vector<ValueView> views(parameters.begin(), parameters.end());
+  return task_.wait_for_callback<TransactionResult>([&](auto callback) {
+    cluster_.client.execute_async(program, views, {.timeout = task_.get_remaining_time()},
+                                  std::move(callback));
+  });
+}
+
+}  // namespace tessdb::gateway

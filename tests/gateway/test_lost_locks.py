@@ -1,0 +1,123 @@
+"""Locks that another transaction has passed, the timeouts of locks, and those of slices."""
+
+import concurrent.futures
+import select
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from gateway.comparison import execute_statement
+from gateway.sessions import open_connection
+from gateway.test_life_cycle import start_gateway, wait_for_readiness
+from harness.sql_servers import open_gateway
+
+SERIES = "generate_series(1, 2500) n"
+
+
+@pytest.fixture(scope="module")
+def second_gateway(shared_cluster):
+    with open_gateway(shared_cluster) as server:
+        yield server
+
+
+@pytest.fixture(params=["same gateway", "second gateway"])
+def other(request, connect, second_gateway):
+    if request.param == "same gateway":
+        yield connect()
+    else:
+        with open_connection(second_gateway) as connection:
+            yield connection
+
+
+def test_advisory_lock_that_another_block_has_taken_fails_its_holder(connection, other):
+    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(-7), pg_advisory_xact_lock(8, 9)")
+    other.execute("BEGIN; SELECT pg_advisory_xact_lock(8, 9); COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute("COMMIT")
+    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(-7)")
+    other.execute("BEGIN; SELECT pg_advisory_xact_lock(7); COMMIT")
+    connection.execute("UPDATE account SET balance = 0 WHERE id = 1; COMMIT")
+
+
+def test_lock_timeout_ends_the_wait_for_an_advisory_lock(connection, other):
+    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(3)")
+    with pytest.raises(errors.LockNotAvailable):
+        other.execute("BEGIN; SET LOCAL lock_timeout = 1; SELECT pg_advisory_xact_lock(3)")
+    other.execute("ROLLBACK")
+    connection.execute("COMMIT")
+
+
+def test_row_lock_that_another_block_has_taken_fails_its_holder(connection, connect):
+    lock = "BEGIN; SELECT id FROM account WHERE id = 1 FOR UPDATE"
+    connection.execute(lock)
+    connect().execute(f"{lock}; COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        connection.execute("UPDATE account SET balance = 0 WHERE id = 2; COMMIT")
+
+
+@pytest.mark.parametrize("sql", ["UPDATE account SET balance = 0 WHERE id = 1",
+                                 "BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE"])
+def test_lock_timeout_ends_the_wait_for_a_row(connection, connect, sql):
+    connection.execute("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE")
+    with pytest.raises(errors.LockNotAvailable):
+        connect(options="-c lock_timeout=1").execute(sql)
+    connection.execute("UPDATE account SET balance = 5 WHERE id = 1; COMMIT")
+
+
+def test_idle_block_ends_at_its_timeout(connection, connect):
+    idle = connect(options="-c idle_in_transaction_session_timeout=1")
+    idle.execute("BEGIN; DELETE FROM account WHERE id = 1")
+    select.select([idle], [], [], 60)
+    with pytest.raises(psycopg.Error, match="idle-in-transaction"):
+        idle.execute("COMMIT")
+    assert connection.execute("SELECT count(*) FROM account").fetchone() == (2,)
+
+
+def test_locking_clauses_do_not_wait_for_a_large_statement(connection, connect):
+    connection.execute(f"INSERT INTO account (id) SELECT n + 2 FROM {SERIES}")
+    connection.execute("BEGIN; UPDATE account SET balance = 1 WHERE id + 0 <> 4")
+    consumer = connect()
+    query = "SELECT id FROM account WHERE id IN (3, 4) FOR UPDATE"
+    assert consumer.execute(f"{query} SKIP LOCKED").fetchall() == [(4,)]
+    with pytest.raises(errors.LockNotAvailable):
+        consumer.execute(f"{query} NOWAIT")
+    connection.execute("ROLLBACK")
+
+
+def test_older_of_two_deadlocked_large_blocks_commits(connect):
+    connections = {"first": connect(), "second": connect()}
+    for table, connection in connections.items():
+        connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, size int)")
+        connection.execute(f"INSERT INTO {table} SELECT n, 0 FROM {SERIES}")
+    for table, connection in connections.items():
+        connection.execute(f"BEGIN; UPDATE {table} SET size = 1")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        results = executor.map(execute_statement, connections.values(),
+                               [f"DELETE FROM {table} WHERE id = 9; COMMIT"
+                                for table in reversed(connections)])
+        assert [result["sqlstate"] for result in results] == [None, b"40001"]
+
+
+def test_large_statement_waits_for_another_only_until_its_timeout(shared_cluster, connection):
+    connection.execute(f"INSERT INTO account (id) SELECT n + 2 FROM {SERIES}")
+    _, server, port = start_gateway(shared_cluster, "--timeout", 2)
+    wait_for_readiness(port, "ok")
+    with open_connection(server) as older:
+        # The age of a transaction has the resolution and the error of the cluster's clock.
+        older.execute("BEGIN; SELECT pg_sleep(0.5)")
+        connection.execute("BEGIN; UPDATE account SET balance = 1")
+        with pytest.raises(errors.QueryCanceled):
+            older.execute("UPDATE account SET balance = 2")
+    connection.execute("COMMIT")
+
+
+def test_check_of_a_foreign_key_to_a_unique_key_delays_no_update(connection, connect):
+    connection.execute("CREATE TABLE call (id int, phone text REFERENCES account (phone))")
+    connection.execute(f"BEGIN; INSERT INTO call SELECT n, '+' || (1 + n % 2) FROM {SERIES}")
+    writer = connect()
+    writer.execute("UPDATE account SET balance = 1 WHERE id = 1")
+    writer.execute("SET statement_timeout = 200")
+    with pytest.raises(psycopg.Error):
+        writer.execute("DELETE FROM account WHERE id = 2")
+    connection.execute("ROLLBACK")
