@@ -62,6 +62,9 @@ Status attempt_declaration(ClusterSession& session, const ClusterStatus& status,
   const AdminRequest dry_run{.command = DeclareStoppedCommand{nodes, /*is_dry_run=*/true}};
   TESSDB_ASSIGN_OR_RETURN(reply, session.run_request({receiver}, dry_run, timeout));
   TESSDB_RETURN_IF_ERROR(flush_standard_output());
+  fmt::print(stderr,
+             "changes of users and privileges that only the declared processes have are lost too, "
+             "so check `tessdb user list` afterwards\n");
   const DeclarationEstimate estimate = reply.estimate.value_or(DeclarationEstimate{});
   TESSDB_RETURN_IF_ERROR(check_processes_stopped(session, nodes, estimate));
   if (!is_confirmed) {

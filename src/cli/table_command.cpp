@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/commands.h"
+#include "cli/user_command.h"
 #include "common/errors.h"
 #include "transfer/schema_text.h"
 
@@ -19,6 +20,9 @@ struct TableOptions {
   std::vector<std::string> filters;
   bool restarts_sequences = false;
   bool prints_json = false;
+  // Of `drop`, which also changes the users.
+  std::string config_path;
+  Duration timeout = 60s;
 };
 
 Status create_table(Client& client, const TableOptions& options) {
@@ -63,8 +67,16 @@ Status truncate_table(Client& client, const TableOptions& options) {
   return client.truncate_table(options.schema.name, options.restarts_sequences);
 }
 
-Status drop_table(Client& client, const TableOptions& options) {
-  return client.drop_table(options.schema.name);
+Status drop_table(const TableOptions& options) {
+  TESSDB_ASSIGN_OR_RETURN(
+      client, Client::connect(options.config_path, {.default_timeout = options.timeout}));
+  TESSDB_RETURN_IF_ERROR(client->drop_table(options.schema.name));
+  const Status status =
+      remove_table_grants(options.config_path, options.schema.name, options.timeout);
+  return status.is_ok() ? status
+                        : make_error(status.get_code(),
+                                     "the table was dropped, but privileges on it may remain: {}",
+                                     status.get_message());
 }
 
 nlohmann::ordered_json convert_to_json(const ColumnSchema& column) {
@@ -193,8 +205,10 @@ void add_table_command(CLI::App& app) {
   CLI::App& describe =
       add_client_command(group, "describe", "Print a table's schema", options, describe_table);
   CLI::App& list = add_client_command(group, "list", "Print the table names", options, list_tables);
-  CLI::App& drop =
-      add_client_command(group, "drop", "Delete a table and its rows", options, drop_table);
+  CLI::App& drop = add_command(group, "drop", "Delete a table and its rows",
+                               [options] { return drop_table(*options); });
+  add_config_option(drop, options->config_path);
+  add_timeout_option(drop, options->timeout);
   CLI::App& alter =
       add_client_command(group, "add-column", "Add a column to a table", options, add_column);
   CLI::App& truncate =

@@ -1,12 +1,17 @@
+#include "cli/user_command.h"
+
 #include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
+#include "client/grant_editor.h"
 #include "common/errors.h"
 #include "config/config_file.h"
+#include "gateway/catalog/routine.h"
 #include "security/authenticator.h"
 #include "security/secret_file.h"
+#include "tessdb/client.h"
 
 namespace tessdb {
 namespace {
@@ -23,6 +28,12 @@ struct UserOptions {
   bool prints_json = false;
   Duration timeout = 30s;
 };
+
+void print_user_warning(const std::string& warning) {
+  if (!warning.empty()) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
 
 // The cluster's users, and a connection to the node that changes them.
 class UserSession {
@@ -60,8 +71,9 @@ class UserSession {
     }
     const Result<User> old_user = find_user();
     TESSDB_RETURN_IF_ERROR(
-        send_change({0, options_.name, old_user.is_ok() ? to_string(*old_user) : "",
-                     user ? to_string(*user) : ""},
+        send_change({0,
+                     {options_.name, old_user.is_ok() ? to_string(*old_user) : "",
+                      user ? to_string(*user) : ""}},
                     password));
     const std::string path =
         get_credential_path(config_.security, get_password_file(options_.name));
@@ -90,6 +102,9 @@ class UserSession {
       const Result<AdminReply> reply =
           client_->change_user(leader_, request, std::min(options_.timeout, attempt_timeout));
       attempt_timeout = std::min(options_.timeout, 2 * attempt_timeout);  // The disks may be slow.
+      if (reply.is_ok()) {
+        print_user_warning(reply->text);
+      }
       return reply.is_ok() ? reply->status : make_timeout_retryable(reply.get_status());
     };
     Status status = attempt_change();
@@ -204,6 +219,31 @@ Status set_role(const UserOptions& options, UserSession& session) {
   return session.set_user(user);
 }
 
+bool is_overload_of(const std::string& object_name, const std::string& function) {
+  std::string prefix = gateway::get_routine_object_name(function, {});
+  prefix.pop_back();  // The argument types precede this parenthesis.
+  return object_name.starts_with(prefix);
+}
+
+Status check_granted_objects(const UserOptions& options, const Grants& grants) {
+  TESSDB_ASSIGN_OR_RETURN(
+      client, Client::connect(options.config_path, {.default_timeout = options.timeout}));
+  TESSDB_ASSIGN_OR_RETURN(schema, client->get_schema());
+  const std::string& name = options.object;
+  const bool is_table = std::ranges::count(schema.tables, name, &TableSchema::name) > 0;
+  const bool is_function = std::ranges::any_of(schema.sql_objects, [&](const SqlObject& object) {
+    return is_overload_of(object.name, name);
+  });
+  for (const Grant& grant : grants) {
+    if (const bool needs_function = grant.privilege == Privilege::kExecute;
+        !(needs_function ? is_function : is_table)) {
+      return make_error(ErrorCode::kNotFound, "{} {} does not exist",
+                        needs_function ? "function" : "table", quote_excerpt(name, 200));
+    }
+  }
+  return {};
+}
+
 template <bool kIsRevocation>
 Status change_grants(const UserOptions& options, UserSession& session) {
   GrantChange change{options.name, {}, kIsRevocation};
@@ -212,7 +252,16 @@ Status change_grants(const UserOptions& options, UserSession& session) {
     change.grants.insert({privilege, options.object});
   }
   TESSDB_ASSIGN_OR_RETURN(old_user, session.find_user());
+  if (kIsRevocation && change.grants.contains({Privilege::kExecute, options.object})) {
+    std::ranges::copy_if(
+        old_user.grants, std::inserter(change.grants, change.grants.end()),
+        [&](const Grant& grant) { return is_overload_of(grant.object, options.object); });
+  }
   TESSDB_ASSIGN_OR_RETURN(user, apply_grant_change(old_user, change));
+  // A privilege can outlast its object.
+  if (!kIsRevocation || user == old_user) {
+    TESSDB_RETURN_IF_ERROR(check_granted_objects(options, change.grants));
+  }
   return session.set_user(user);
 }
 
@@ -239,6 +288,20 @@ Status export_users(const UserOptions& /*options*/, UserSession& session) {
 }
 
 }  // namespace
+
+Status remove_table_grants(const std::string& config_path, const std::string& table,
+                           Duration timeout) {
+  TESSDB_ASSIGN_OR_RETURN(config, load_config(config_path));
+  TESSDB_ASSIGN_OR_RETURN(client, AdminClient::create(config));
+  return retry_while_unavailable(timeout, [&, &admin = *client] {
+    const Result<std::string> warning =
+        attempt_grant_edit(admin, make_grant_removal(list_table_grants(table)), timeout);
+    print_user_warning(warning.is_ok() ? *warning : "");
+    return is_transient_edit_error(warning.get_code())
+               ? Status(ErrorCode::kUnavailable, warning.get_status().get_message())
+               : warning.get_status();
+  });
+}
 
 void add_user_command(CLI::App& app) {
   const auto options = std::make_shared<UserOptions>();

@@ -15,7 +15,7 @@ namespace tessdb {
 using SessionOwner = std::uint64_t;
 
 // The active version from which nodes accept an owner tag.
-inline constexpr ProtocolVersion kOwnerTagVersion{6};
+inline constexpr ProtocolVersion kOwnerTagVersion = kVersion6;
 inline constexpr int kOwnerTagShift = 44;
 inline constexpr std::uint64_t kMaxOwnerTag = (1 << 19) - 1;  // Numbers stay below 2^63.
 

@@ -62,7 +62,8 @@ Result<User> apply_grant_change(User user, const GrantChange& change) {
   constexpr std::size_t kMaxObjectNameSize = 255;
   bool has_effect = false;
   for (const Grant& grant : change.grants) {
-    if (grant.object.empty() || grant.object.size() > kMaxObjectNameSize) {
+    if (!change.is_revocation &&
+        (grant.object.empty() || grant.object.size() > kMaxObjectNameSize)) {
       return make_error(ErrorCode::kInvalidArgument, "the name {} has {} bytes; expected 1 to {}",
                         quote_excerpt(grant.object), grant.object.size(), kMaxObjectNameSize);
     }

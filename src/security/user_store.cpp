@@ -21,4 +21,9 @@ User UserStore::get_user(std::string_view name) const {
   return {Role::kRead, {{kScramIterationCount, salt, unmatched_key, unmatched_key}}};
 }
 
+UserMap UserStore::get_users() const {
+  const std::lock_guard lock(mutex_);
+  return users_;
+}
+
 }  // namespace tessdb

@@ -16,6 +16,7 @@ class UserStore {
   // For an unknown `name`, returns a user with a stable salt that no password matches, so that an
   // exchange does not reveal which names exist.
   [[nodiscard]] User get_user(std::string_view name) const;
+  [[nodiscard]] UserMap get_users() const;
 
  private:
   mutable std::mutex mutex_;

@@ -72,7 +72,22 @@ UserSync UserReplicator::make_sync(const std::string& receiver_digest) const {
           .round = round_,
           .digest = directory_.get_digest(),
           .is_saved = file_.has_saved(directory_),
-          .directory = receiver_digest == directory_.get_digest() ? "" : directory_.get_text()};
+          .directory = receiver_digest == directory_.get_digest() ? "" : directory_.get_text(),
+          .is_unconfirmed = !is_confirmed_,
+          .is_at_standby = standby_digest_ == directory_.get_digest()};
+}
+
+void UserReplicator::record_standby_digest(const std::string& digest) {
+  if (digest == directory_.get_digest()) {
+    standby_digest_ = digest;
+  }
+}
+
+bool UserReplicator::is_at_standby() const {
+  return standby_digest_ == directory_.get_digest() ||
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           return entry.second.is_at_standby && entry.second.digest == directory_.get_digest();
+         });
 }
 
 void UserReplicator::send_request(NodeId node) {
@@ -110,12 +125,46 @@ void UserReplicator::handle_sync(Member sender, const UserSync& sync,
     reply.round = sync.round;
     context_.transport.send(get_control_endpoint(sender.node), reply);
   } else if (sync.requester == context_.incarnation) {
-    peers_[sender.node] = {sender.incarnation, sync.round, sync.digest, sync.is_saved};
-    awaited_processes_.erase(sender.node);
+    peers_[sender.node] = {sender.incarnation, sync.round, sync.digest, sync.is_saved,
+                           sync.is_at_standby};
+    const bool is_leader = sender.node == view->leader;
+    const bool awaits_confirmation = is_live_ && !is_confirmed_;
+    if (!awaits_confirmation ||
+        (sync.round >= admission_round_ && !(is_leader && sync.is_unconfirmed))) {
+      awaited_processes_.erase(sender.node);
+      is_confirmed_ |= awaits_confirmation && (is_leader || awaited_processes_.empty());
+    }
     if (sync.digest != directory_.get_digest()) {
       send_request(sender.node);
     }
   }
+}
+
+void UserReplicator::handle_view_change(const View& view) {
+  const NodeId self = context_.self.node;
+  const std::vector<Member> live_nodes = list_live_nodes(view);
+  const bool is_live = contains_member(live_nodes, {self, context_.incarnation});
+  // This process may have missed the view that suspended it.
+  if (!is_live || !is_live_ || view.get_generation() != generation_ ||
+      view.live_since[self.value].value > view_number_.value + 1) {
+    is_confirmed_ = false;
+    admission_round_ = ++round_;
+  }
+  is_live_ = is_live;
+  view_number_ = view.number;
+  generation_ = view.get_generation();
+  processes_ = view.topology.list_processes();
+  awaited_processes_ = {view.leader};
+  if (is_arbitrator_witness(view)) {
+    awaited_processes_.insert(view.arbitrator.node);  // The leader may have been absent too.
+  }
+  if (view.leader == self && !is_confirmed_) {
+    for (const Member member : live_nodes) {
+      awaited_processes_.insert(member.node);
+    }
+  }
+  awaited_processes_.erase(self);
+  is_confirmed_ |= is_live && awaited_processes_.empty();
 }
 
 TimePoint UserReplicator::poll(const std::optional<View>& view, TimePoint now) {
@@ -124,25 +173,23 @@ TimePoint UserReplicator::poll(const std::optional<View>& view, TimePoint now) {
   }
   cluster_id_ = view->cluster_id;
   // A process that was absent during a change learns it together with its return.
-  if (std::exchange(view_number_, view->number) != view->number) {
-    processes_ = view->topology.list_processes();
-    awaited_processes_ = {view->leader};
-    if (is_arbitrator_witness(*view)) {
-      awaited_processes_.insert(view->arbitrator.node);  // The leader may have been absent too.
-    }
-    awaited_processes_.erase(context_.self.node);
+  if (view_number_ != view->number) {
+    handle_view_change(*view);
     next_retry_time_ = now;
   }
   const bool needs_retry = !awaited_processes_.empty() || round_start_time_;
   if (needs_retry && now >= next_retry_time_) {
-    next_retry_time_ = now + (round_start_time_ ? kRoundRetryInterval : kRetryInterval);
+    next_retry_time_ =
+        now +
+        (round_start_time_ || (is_live_ && !is_confirmed_) ? kRoundRetryInterval : kRetryInterval);
     std::vector<Member> members = list_live_nodes(*view);
     if (is_arbitrator_witness(*view)) {
       members.push_back(view->arbitrator);
     }
+    const bool awaits_standby = view->site.has_standby() && !is_at_standby();
     for (const Member member : members) {
       if (awaited_processes_.contains(member.node) ||
-          (round_start_time_ && find_saved_state(member) != true)) {
+          (round_start_time_ && (awaits_standby || find_saved_state(member) != true))) {
         send_request(member.node);
       }
     }

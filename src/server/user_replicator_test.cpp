@@ -12,6 +12,7 @@ class UserReplicatorTest : public testing::Test, Transport, ProcessControl {
     view_.number = {1};
     view_.topology = Topology::make_uniform({.group_count = 1});
     view_.leader = {1};
+    view_.live_since.resize(3);
     view_.arbitrator = {kArbitratorId, {1}};
     view_.groups = {{.live = {{{1}, {1}}}, .witnesses = {view_.arbitrator}}};
   }
@@ -24,10 +25,27 @@ class UserReplicatorTest : public testing::Test, Transport, ProcessControl {
     return send_buffers_.contains(get_control_endpoint(kArbitratorId));
   }
 
-  void receive_arbitrator_reply(std::uint64_t round) {
-    UserSync reply{.requester = {1}, .round = round, .is_saved = true};
-    reply.is_reply = true;
-    replicator_.handle_sync(view_.arbitrator, reply, view_);
+  // Returns the reply to the last request to `node`, if it had the same directory.
+  UserSync make_reply(NodeId node) {
+    UserSync reply;
+    ByteView frames = send_buffers_.at(get_control_endpoint(node)).get_view();
+    while (const std::optional<Frame> frame = consume_frame(frames)) {
+      reply = decode<UserSync>(frame->payload).value();
+    }
+    reply.is_reply = reply.is_saved = true;
+    reply.is_unconfirmed = false;
+    return reply;
+  }
+  void receive_reply(NodeId node, const UserSync& reply) {
+    replicator_.handle_sync({node, {1}}, reply, view_);
+  }
+  void receive_arbitrator_reply() { receive_reply(kArbitratorId, make_reply(kArbitratorId)); }
+
+  void install_view(std::vector<Member> live, NodeId leader) {
+    ++view_.number.value;
+    view_.leader = leader;
+    view_.groups = {{.live = std::move(live)}};
+    poll_after(1ms);
   }
 
   Buffer& get_send_buffer(Endpoint receiver, Urgency /*urgency*/) override {
@@ -53,7 +71,7 @@ TEST_F(UserReplicatorTest, AsksTheArbitratorAfterEachViewChangeUntilItReplies) {
     ++view_.number.value;
     EXPECT_TRUE(poll_after(1ms));
     EXPECT_TRUE(poll_after(100ms));
-    receive_arbitrator_reply(0);
+    receive_arbitrator_reply();
     EXPECT_FALSE(poll_after(100ms));
   }
 }
@@ -62,8 +80,48 @@ TEST_F(UserReplicatorTest, ChangeIsDurableOnlyOnceTheArbitratorHasIt) {
   poll_after(1ms);
   replicator_.start_round(now_);
   EXPECT_FALSE(replicator_.is_durable(view_, now_ + 10s));
-  receive_arbitrator_reply(1);
+  receive_arbitrator_reply();
   EXPECT_TRUE(replicator_.is_durable(view_, now_));
+}
+
+TEST_F(UserReplicatorTest, NodeThatTakesOverIsConfirmedOnlyByTheArbitrator) {
+  poll_after(1ms);
+  poll_after(10s);
+  EXPECT_FALSE(replicator_.is_confirmed());
+  receive_arbitrator_reply();
+  EXPECT_TRUE(replicator_.is_confirmed());
+}
+
+TEST_F(UserReplicatorTest, ReturningNodeNeedsANewReplyOfAConfirmedLeader) {
+  constexpr Member kSelf{{1}, {1}};
+  constexpr Member kLeader{{2}, {1}};
+  install_view({kSelf, kLeader}, kLeader.node);
+  receive_reply(kLeader.node, make_reply(kLeader.node));
+  EXPECT_TRUE(replicator_.is_confirmed());
+  install_view({kLeader}, kLeader.node);
+  const UserSync earlier_reply = make_reply(kLeader.node);
+  install_view({kSelf, kLeader}, kLeader.node);
+  UserSync unconfirmed_reply = make_reply(kLeader.node);
+  unconfirmed_reply.is_unconfirmed = true;
+  for (const UserSync& reply : {earlier_reply, unconfirmed_reply}) {
+    receive_reply(kLeader.node, reply);
+    EXPECT_FALSE(replicator_.is_confirmed());
+  }
+  poll_after(10ms);
+  receive_reply(kLeader.node, make_reply(kLeader.node));
+  EXPECT_TRUE(replicator_.is_confirmed());
+  install_view({kSelf, kLeader}, kSelf.node);
+  EXPECT_TRUE(replicator_.is_confirmed());
+}
+
+TEST_F(UserReplicatorTest, LeaderOfARecoveryNeedsTheUsersOfAllLiveNodes) {
+  install_view({{{1}, {1}}}, {1});
+  EXPECT_TRUE(replicator_.is_confirmed());
+  view_.restart_epochs.emplace_back();
+  install_view({{{1}, {1}}, {{2}, {1}}}, {1});
+  EXPECT_FALSE(replicator_.is_confirmed());
+  receive_reply({2}, make_reply({2}));
+  EXPECT_TRUE(replicator_.is_confirmed());
 }
 
 }  // namespace

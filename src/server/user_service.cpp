@@ -5,12 +5,14 @@
 #include "common/process_start_time.h"
 #include "protocol/admin_messages.h"
 #include "server/saved_view.h"
+#include "server/user_changes.h"
 
 namespace tessdb {
 namespace {
 
 constexpr std::size_t kMaxQueuedChangeCount = 64;
-constexpr std::size_t kMaxUsersTextSize = 2 * kMiB;
+// An absent standby must not block a change.
+constexpr Duration kStandbyTimeout = 1s;
 constexpr Duration kMaxListWait = 250ms;
 
 Status check_role(const Message& message, Role role) {
@@ -19,46 +21,6 @@ Status check_role(const Message& message, Role role) {
                       message.user, get_role_name(role));
   }
   return {};
-}
-
-// A gateway has all access to the data, so it may pass some on for a SQL user who is an admin.
-bool changes_only_grants(const UserChangeRequest& request) {
-  const Result<User> old_user = parse_user(request.old_user);
-  const Result<User> new_user = parse_user(request.new_user);
-  return old_user.is_ok() && new_user.is_ok() && old_user->role == new_user->role &&
-         old_user->verifiers == new_user->verifiers;
-}
-
-// Returns the role and the grants, which unlike the verifiers may be logged.
-std::string describe_access(const std::string& user_text) {
-  Result<User> user = parse_user(user_text);
-  return user.is_ok() ? fmt::format(": {}", to_string(User{user->role, {}, user->grants})) : "";
-}
-
-// Returns the users after `request`.
-Result<UserMap> change_users(UserMap users, const UserChangeRequest& request) {
-  const auto existing = users.find(request.name);
-  const std::string current = existing == users.end() ? "" : to_string(existing->second);
-  if (current != request.old_user && current != request.new_user) {
-    return make_error(ErrorCode::kConflict, "another command has changed user \"{}\"",
-                      request.name);
-  }
-  users.erase(request.name);
-  if (!request.new_user.empty()) {
-    TESSDB_ASSIGN_OR_RETURN(user, parse_user(request.new_user));
-    users[request.name] = user;
-  }
-  if (users.size() > kMaxUserCount) {
-    return make_error(ErrorCode::kLimitExceeded, "the cluster has the maximum of {} users",
-                      kMaxUserCount);
-  }
-  const std::string text = format_users(users);
-  if (text.size() > kMaxUsersTextSize) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the users and their privileges would take {} bytes; the limit is {}",
-                      text.size(), kMaxUsersTextSize);
-  }
-  return parse_users(text);
 }
 
 }  // namespace
@@ -98,6 +60,10 @@ void UserService::handle_message(const Message& message, TimePoint now) {
       context_.transport.send(message.sender, UserListReply{request.request_id, status});
     } else {
       list_waiters_[message.sender] = {request, now + kMaxListWait};
+      // Only a standby uses the cluster key to wait for a change.
+      if (message.user == kClusterKeyUser) {
+        replicator_.record_standby_digest(request.known_digest);
+      }
     }
   };
   const auto handle_sync = [&](const UserSync& sync) {
@@ -123,6 +89,7 @@ void UserService::handle_link_failure(Endpoint peer, LinkFailure failure, std::s
                                       TimePoint now) {
   controller_.handle_link_failure(peer, failure, reason, now);
   // The client may repeat its change at another node, and then make later ones.
+  std::erase_if(deferred_changes_, [&](const Change& change) { return change.client == peer; });
   for (Change& change : changes_) {
     if (change.client == peer && change.phase != Phase::kWriting) {
       change.deadline = now;
@@ -132,20 +99,81 @@ void UserService::handle_link_failure(Endpoint peer, LinkFailure failure, std::s
 
 void UserService::queue_change(const Message& message, const UserChangeRequest& request,
                                TimePoint now) {
-  Status status = check_role(message, changes_only_grants(request) ? Role::kGateway : Role::kAdmin);
-  status = status.is_ok() ? validate_user_name(request.name) : status;
-  if (status.is_ok() && changes_.size() >= kMaxQueuedChangeCount) {
-    status = make_error(ErrorCode::kOverloaded, "{} changes of users are already waiting",
-                        changes_.size());
+  Status status = check_role(message, get_required_role(request));
+  for (const UserChange& change : request.list_changes()) {
+    status = status.is_ok() ? validate_user_name(change.name) : status;
+  }
+  if (const std::size_t count = changes_.size() + deferred_changes_.size();
+      status.is_ok() && count >= kMaxQueuedChangeCount) {
+    status = make_error(ErrorCode::kOverloaded, "{} changes of users are already waiting", count);
   }
   if (!status.is_ok()) {
     context_.transport.send(message.sender, AdminReply{request.request_id, status});
     return;
   }
-  spdlog::info("audit: {} of user \"{}\" requested by user \"{}\"{}",
-               request.new_user.empty() ? "removal" : "change", request.name, message.user,
-               describe_access(request.new_user));
-  changes_.push_back({message.sender, request, now + context_.config.membership.command_timeout});
+  for (const UserChange& change : request.list_changes()) {
+    spdlog::info("audit: {} of user \"{}\" requested by user \"{}\"{}",
+                 change.new_user.empty() ? "removal" : "change", change.name, message.user,
+                 describe_access(change.new_user));
+  }
+  Change change{.client = message.sender,
+                .request = request,
+                .deadline = now + context_.config.membership.command_timeout,
+                .arrival_epoch = controller_.get_status().announced_epoch,
+                .standby_deadline = now + kStandbyTimeout};
+  if (extends_access(request)) {
+    deferred_changes_.push_back(std::move(change));
+  } else {
+    changes_.push_back(std::move(change));
+  }
+}
+
+void UserService::release_deferred_changes(TimePoint now) {
+  if (deferred_changes_.empty()) {
+    return;
+  }
+  const NodeStatus node_status = controller_.get_status();
+  for (Change& change : std::exchange(deferred_changes_, {})) {
+    if (const Status status = check_progress(change, now); !status.is_ok()) {
+      answer_change(change, status);
+      continue;
+    }
+    change.has_missed_standby = node_status.view.value().site.has_standby() &&
+                                controller_.get_site().get_protected_epoch() < change.arrival_epoch;
+    if (node_status.durable_epoch < change.arrival_epoch ||
+        (change.has_missed_standby && now < change.standby_deadline)) {
+      deferred_changes_.push_back(std::move(change));
+    } else {
+      changes_.push_back(std::move(change));
+    }
+  }
+}
+
+// A site that is fenced, or lacks its lease, would keep the change from the site that serves.
+Status UserService::check_progress(const Change& change, TimePoint now) const {
+  const bool is_serving =
+      change.client ? controller_.get_site().is_serving() : membership_.is_serving();
+  if (is_serving && now < change.deadline) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable, "{} {}; {}", get_process_name(context_.self.node),
+      is_serving ? "has no confirmation from all live nodes within command_timeout"
+                 : "does not serve",
+      change.phase == Phase::kWriting ? "the change may still take effect" : "nothing changed");
+}
+
+void UserService::answer_change(const Change& change, const Status& status) {
+  if (change.client) {
+    context_.transport.send(
+        *change.client,
+        AdminReply{
+            change.request.request_id, status,
+            status.is_ok() && change.has_missed_standby
+                ? "the standby has not confirmed this change of users and the commits "
+                  "before it; if it is promoted before it catches up, check `tessdb user list`"
+                : ""});
+  }
 }
 
 TimePoint UserService::poll(TimePoint now) {
@@ -158,15 +186,14 @@ TimePoint UserService::poll(TimePoint now) {
       view->leader == context_.self.node) {
     changes_.push_back({.deadline = now + context_.config.membership.command_timeout});
   }
+  release_deferred_changes(now);
   while (!changes_.empty()) {
     Change& change = changes_.front();
     const std::optional<Status> result = advance_change(change, now);
     if (!result) {
       break;
     }
-    if (change.client) {
-      context_.transport.send(*change.client, AdminReply{change.request.request_id, *result});
-    }
+    answer_change(change, *result);
     replicator_.end_round();
     changes_.pop_front();
   }
@@ -174,17 +201,13 @@ TimePoint UserService::poll(TimePoint now) {
   if (changes_.empty() || changes_.front().phase != Phase::kWriting) {
     publish_users();
   }
-  return std::min({deadline, replicator_.poll(view, now), answer_list_requests(now)});
+  deadline = std::min(deadline, replicator_.poll(view, now));
+  update_workers();
+  return std::min(deadline, answer_list_requests(now));
 }
 
 std::optional<Status> UserService::advance_change(Change& change, TimePoint now) {
-  if (!membership_.is_serving() || now >= change.deadline) {
-    return make_error(
-        ErrorCode::kUnavailable, "{} {}; {}", get_process_name(context_.self.node),
-        membership_.is_serving() ? "has no confirmation from all live nodes within command_timeout"
-                                 : "does not serve",
-        change.phase == Phase::kWriting ? "the change may still take effect" : "nothing changed");
-  }
+  TESSDB_RETURN_IF_ERROR(check_progress(change, now));
   const View& view = *membership_.get_view();
   if (change.phase == Phase::kReading && change.read_view != view.number) {
     change.phase = Phase::kQueued;  // The replies may predate changes that another node has made.
@@ -203,11 +226,17 @@ std::optional<Status> UserService::advance_change(Change& change, TimePoint now)
       TESSDB_RETURN_IF_ERROR(apply_change(change, view));
       replicator_.start_round(now);
       change.phase = Phase::kWriting;
+      change.standby_deadline = now + kStandbyTimeout;
       [[fallthrough]];
     case Phase::kWriting:
       break;
   }
-  return replicator_.is_durable(view, now) ? std::optional(Status()) : std::nullopt;
+  const bool misses_standby = view.site.has_standby() && !replicator_.is_at_standby();
+  if (!replicator_.is_durable(view, now) || (misses_standby && now < change.standby_deadline)) {
+    return std::nullopt;
+  }
+  change.has_missed_standby |= misses_standby;
+  return Status();
 }
 
 Status UserService::apply_change(const Change& change, const View& view) {
@@ -221,7 +250,9 @@ Status UserService::apply_change(const Change& change, const View& view) {
     TESSDB_ASSIGN_OR_RETURN(users, change_users(directory.get_users(), change.request));
     directory.set_users(users);
     // A node that is no longer live may hold a failed change of the same user.
-    directory.advance_version(change.request.name, view.get_generation(), view.number.value);
+    for (const UserChange& user_change : change.request.list_changes()) {
+      directory.advance_version(user_change.name, view.get_generation(), view.number.value);
+    }
     replicator_.set_directory(std::move(directory));
   }
   return {};
@@ -270,6 +301,19 @@ void UserService::publish_users() {
   }
 }
 
+void UserService::update_workers() {
+  const bool is_confirmed = replicator_.is_confirmed();
+  if (context_.self.node == kArbitratorId ||
+      std::exchange(published_confirmation_, is_confirmed) == is_confirmed) {
+    return;
+  }
+  publish_users();
+  for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
+    context_.transport.send(get_worker_endpoint(context_.self.node, index),
+                            UsersConfirmation{is_confirmed});
+  }
+}
+
 TimePoint UserService::answer_list_requests(TimePoint now) {
   const UserDirectory& directory = replicator_.get_directory();
   TimePoint deadline = kNever;
@@ -282,11 +326,12 @@ TimePoint UserService::answer_list_requests(TimePoint now) {
     }
     UserListReply reply{request.request_id,
                         {},
-                        membership_.is_serving() && !controller_.get_site().is_fenced(),
+                        controller_.get_site().is_serving() && replicator_.is_confirmed(),
                         is_known ? "" : directory.get_text(),
                         authenticator_.get_salt_secret()};
     if (const std::optional<View>& view = membership_.get_view()) {
       reply.standby_nodes = view->site.standby_nodes;
+      reply.is_switching_over = view->site.role == SiteRole::kSwitchover;
     }
     if (directory.is_empty()) {
       reply.status = make_error(ErrorCode::kUnavailable, "{} has not received the cluster's users",

@@ -45,7 +45,10 @@ class UserService final : public Actor {
     UserChangeRequest request;
     TimePoint deadline;
     Phase phase = Phase::kQueued;
-    ViewNumber read_view{};  // In which the phase kReading started.
+    ViewNumber read_view{};        // In which the phase kReading started.
+    Epoch arrival_epoch{};         // No commit before the request has a later one.
+    TimePoint standby_deadline{};  // Of the current wait for the standby.
+    bool has_missed_standby = false;
   };
 
   struct ListWaiter {
@@ -54,10 +57,14 @@ class UserService final : public Actor {
   };
 
   void queue_change(const Message& message, const UserChangeRequest& request, TimePoint now);
+  void release_deferred_changes(TimePoint now);
+  Status check_progress(const Change& change, TimePoint now) const;
+  void answer_change(const Change& change, const Status& status);
   // Returns the result once the change has ended.
   std::optional<Status> advance_change(Change& change, TimePoint now);
   Status apply_change(const Change& change, const View& view);
   void publish_users();
+  void update_workers();
   // Each process of a standby keeps one UserListRequest at some node of the primary.
   TimePoint request_primary_users(const StandbyDescription& standby, TimePoint now);
   void handle_primary_users(const UserListReply& reply);
@@ -71,6 +78,10 @@ class UserService final : public Actor {
   UserMap file_users_;
   UserReplicator replicator_;
   std::string published_digest_;
+  std::optional<bool> published_confirmation_;
+  // A recovery keeps a change of users. So one that extends access first waits here, until the
+  // earlier commits are durable: they may have removed what the user must not see.
+  std::vector<Change> deferred_changes_;
   std::deque<Change> changes_;
   std::map<Endpoint, ListWaiter> list_waiters_;
   std::size_t primary_node_index_ = context_.self.node.value;

@@ -214,3 +214,77 @@ def test_transaction_id_belongs_to_its_user(shared_cluster, connect, connection,
         answer = resolver.execute("SELECT tessdb_outcome(%s)", [transaction_id]).fetchone()
         assert answer == ("committed",)
     assert "committed" in run_as_user(shared_cluster, name, "outcome", transaction_id).stdout
+
+
+def test_grant_to_several_users_is_atomic(connection, add_user):
+    (first_name, first), (second_name, second) = add_user(), add_user()
+    reader_name, _ = add_user("read")
+    with pytest.raises(errors.UndefinedObject):
+        connection.execute(f"GRANT SELECT ON account TO {first_name}, nobody")
+    assert not is_permitted(first, "SELECT * FROM account")
+    connection.execute(f"GRANT SELECT ON account TO {first_name}, {second_name}")
+    with pytest.raises(errors.InvalidGrantOperation):
+        connection.execute(f"REVOKE SELECT ON account FROM {first_name}, {reader_name}")
+    assert all(is_permitted(user, "SELECT * FROM account") for user in (first, second))
+
+
+def test_privilege_on_a_missing_object_is_refused(shared_cluster, connection, add_user):
+    name, _ = add_user()
+    connection.execute("CREATE VIEW balances AS SELECT balance FROM account")
+    for target, error in (("SELECT ON acount", errors.UndefinedTable),
+                          ("SELECT ON balances", errors.FeatureNotSupported),
+                          ("SELECT ON other.account", errors.FeatureNotSupported),
+                          ("EXECUTE ON FUNCTION missing", errors.UndefinedFunction)):
+        with pytest.raises(error):
+            connection.execute(f"REVOKE {target} FROM {name}")
+    connection.execute("DROP VIEW balances")
+    for action, privilege, target in itertools.product(
+            ("grant", "revoke"), ("select", "execute"), ("public.account", "missing")):
+        result = shared_cluster.run_command("user", action, name, "--privileges", privilege,
+                                            "--on", target, check=False)
+        assert result.returncode != 0 and "does not exist" in result.stderr
+
+
+def test_privileges_end_with_their_object(shared_cluster, connection, add_user):
+    name, user = add_user()
+    creations = ["CREATE TABLE report (id int PRIMARY KEY)",
+                 "CREATE TABLE extract (id int PRIMARY KEY)",
+                 """CREATE FUNCTION "one("() RETURNS int LANGUAGE sql AS 'SELECT 1'"""]
+    queries = ["SELECT * FROM report", "SELECT * FROM extract", 'SELECT "one("()']
+    for statement in (*creations, f"GRANT SELECT ON account, report, extract TO {name}",
+                      f'GRANT EXECUTE ON FUNCTION "one(" TO {name}', "TRUNCATE report",
+                      creations[2].replace("CREATE", "CREATE OR REPLACE")):
+        connection.execute(statement)
+    assert all(is_permitted(user, query) for query in queries)
+    shared_cluster.run_command("table", "drop", "extract")
+    for statement in ("DROP TABLE report", 'DROP FUNCTION "one("', *creations):
+        connection.execute(statement)
+    assert not any(is_permitted(user, query) for query in queries)
+    assert is_permitted(user, "SELECT * FROM account")
+    connection.execute('DROP FUNCTION "one("')
+
+
+def test_grant_waits_until_the_earlier_commits_are_durable(connect, connection, add_user):
+    name, _ = add_user()
+    other_connection = connect()
+    for privilege in ("SELECT", "INSERT", "UPDATE", "DELETE"):
+        connection.execute("UPDATE account SET balance = 0 WHERE id = 1")
+        other_connection.execute(f"GRANT {privilege} ON account TO {name}")
+        status = connection.execute("SELECT tessdb_epoch_status(tessdb_last_commit_epoch())")
+        assert status.fetchone() == ("durable",)
+
+
+def test_privilege_does_not_cover_a_later_overload(shared_cluster, connection, add_user):
+    users = [add_user(), add_user()]
+    definition = ("CREATE FUNCTION peek({}) RETURNS bigint LANGUAGE sql SECURITY DEFINER "
+                  "AS 'SELECT max(balance) FROM account'")
+    connection.execute(definition.format("int"))
+    connection.execute(f"GRANT EXECUTE ON FUNCTION peek TO {users[0][0]}, {users[1][0]}")
+    connection.execute(definition.format("int, int"))
+    for _, user in users:
+        assert is_permitted(user, "SELECT peek(1)") and not is_permitted(user, "SELECT peek(1, 2)")
+    shared_cluster.run_command("user", "revoke", users[0][0], "--privileges", "execute",
+                               "--on", "peek")
+    connection.execute(f"REVOKE EXECUTE ON FUNCTION peek FROM {users[1][0]}")
+    assert not any(is_permitted(user, "SELECT peek(1)") for _, user in users)
+    connection.execute("DROP FUNCTION peek(int), peek(int, int)")

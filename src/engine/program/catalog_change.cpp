@@ -50,14 +50,14 @@ struct ChangeDescriber {
     for (const SqlObjectChange& object : change.changes) {
       names += fmt::format(" {}", quote_name(object.name));
     }
-    return fmt::format("create, replace or drop SQL objects{:.1000}", names);
+    return fmt::format("create, replace or drop SQL objects{}", names);
   }
   std::string operator()(const ReplaceTables& change) const {
     std::string names;
     for (const TableReplacement& replacement : change.replacements) {
       names += fmt::format(" {}", quote_name(replacement.table));
     }
-    return fmt::format("replace or drop tables{:.1000}", names);
+    return fmt::format("replace or drop tables{}", names);
   }
 };
 

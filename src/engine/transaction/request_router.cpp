@@ -200,10 +200,29 @@ bool RequestRouter::admit_request(const Message& message, const Requester& reque
                    header.partition, partition_count));
   } else if (!environment_.serving_status.is_ok()) [[unlikely]] {
     environment_.refuse_request(requester, RefusalReason::kNotServing, environment_.serving_status);
+  } else if (!has_current_users(message)) [[unlikely]] {
+    environment_.refuse_request(
+        requester,
+        message.sender.is_client() ? RefusalReason::kNotServing : RefusalReason::kNotPrimary,
+        make_error(
+            ErrorCode::kUnavailable, "node {} may lack a change of the cluster's users",
+            message.sender.is_client() ? environment_.context.self.node : message.sender.node));
   } else {
     return true;
   }
   return false;
+}
+
+// A change waits only for live nodes, and a node that was paused forwards before it learns of its
+// suspension.
+bool RequestRouter::has_current_users(const Message& message) const {
+  if (message.sender.is_client()) [[likely]] {
+    return are_users_confirmed_;
+  }
+  const View& view = environment_.view;
+  const NodeId node = message.sender.node;
+  return view.topology.is_member(node) &&
+         contains_member(view.get_group(node).live, {node, message.incarnation});
 }
 
 bool RequestRouter::admit_if_permitted(const Requester& requester, const Status& permission) {

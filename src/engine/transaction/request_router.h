@@ -23,6 +23,7 @@ class RequestRouter {
   void handle_message(const Message& message);
   // Returns true if the sender's role or grants permit some write.
   bool is_from_writer(const Message& message) { return grants_.check_writer(message).is_ok(); }
+  void set_users_confirmed(bool is_confirmed) { are_users_confirmed_ = is_confirmed; }
   void remove_client(Endpoint client) { pinging_clients_.erase(client); }
   // Call it while the input of clients is paused. Their Pings then stay unread, so they would take
   // this worker for unreachable and send all requests again through a forwarder, which no pause
@@ -34,7 +35,9 @@ class RequestRouter {
   // Returns true if the request may go on. Otherwise refuses it.
   bool admit_request(const Message& message, const Requester& requester,
                      const RequestHeader& header, Role required_role);
-  // Likewise, for a request that the sender's role does not permit.
+  // Returns true if the node that has checked the user of `message` has all changes of the users.
+  [[nodiscard]] bool has_current_users(const Message& message) const;
+  // Like admit_request, for a request that the sender's role does not permit.
   bool admit_by_grants(const Message& message, const Requester& requester,
                        const RequestHeader& header);
   bool admit_session_owner(const Message& message, const Requester& requester,
@@ -51,6 +54,7 @@ class RequestRouter {
   const ReplicaRegistry& registry_;
   RequestForwarder& forwarder_;
   GrantChecker grants_{environment_.context.process};
+  bool are_users_confirmed_ = true;     // A simulated process has no users.
   std::set<Endpoint> pinging_clients_;  // A client with many requests is among them.
   TimePoint next_keepalive_time_ = TimePoint::min();
 };

@@ -123,6 +123,7 @@ class TestCluster {
   }
 
   [[nodiscard]] const Topology& get_topology() const { return config_.topology; }
+  [[nodiscard]] const View& get_view() const { return view_; }
   [[nodiscard]] TimePoint get_time() const { return now_; }
   TestNode& get_primary(PartitionId partition) {
     return nodes_[view_.get_primary(partition).value - 1];

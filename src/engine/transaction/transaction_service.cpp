@@ -7,6 +7,7 @@
 #include "engine/transaction/worker_reporter.h"
 #include "protocol/clock_messages.h"
 #include "protocol/session_owner.h"
+#include "protocol/user_messages.h"
 
 namespace tessdb {
 namespace {
@@ -39,6 +40,8 @@ struct TransactionService::Components {
   WorkerMemoryManager memory{environment, registry};
   IndexBuildScheduler index_builds{registry, memory};
   WorkerReporter reporter{environment, registry, memory};
+  // It applies from the next poll on, after which the host closes the connections of removed users.
+  bool has_new_users_confirmation = false;
 };
 
 TransactionService::TransactionService(const ActorContext& context)
@@ -103,6 +106,9 @@ TimePoint TransactionService::poll(TimePoint now) {
   WorkerEnvironment& environment = components.environment;
   environment.now = now;
   environment.admission.update_utilization(now);
+  if (std::exchange(components.has_new_users_confirmation, false)) [[unlikely]] {
+    components.router.set_users_confirmed(true);
+  }
   components.message_prefetch_batch.handle_messages();
   TimePoint wake_time = components.memory.poll() ? now : kNever;
   wake_time = std::min(wake_time, components.forwarder.poll());
@@ -233,6 +239,10 @@ void TransactionService::handle_local_message(const Message& message) {
   dispatch_message<ClusterTimeUpdate>(message, [&](const ClusterTimeUpdate& update) {
     environment.cluster_time_offset = std::chrono::microseconds(update.offset_microseconds);
     environment.age_clock_offset_microseconds = update.age_clock_offset_microseconds;
+  });
+  dispatch_message<UsersConfirmation>(message, [&](const UsersConfirmation& confirmation) {
+    components_->router.set_users_confirmed(false);
+    components_->has_new_users_confirmation = confirmation.is_confirmed;
   });
   dispatch_message<ServingUpdate>(message, [&](const ServingUpdate& update) {
     Status& status = environment.serving_status;

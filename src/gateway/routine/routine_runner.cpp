@@ -22,6 +22,12 @@ std::size_t count_notice_bytes(const RoutineNotice& notice) {
          notice.content.hint.size();
 }
 
+// A privilege names all functions of a name, or one of them.
+bool is_granted(const Routine& routine, const Grants& grants) {
+  return grants.contains({Privilege::kExecute, routine.name}) ||
+         grants.contains({Privilege::kExecute, routine.get_object_name()});
+}
+
 }  // namespace
 
 void RoutineRunner::check_grant(const Grant& required) const {
@@ -34,7 +40,8 @@ void RoutineRunner::check_grant(const Grant& required) const {
 }
 
 void RoutineRunner::check_call(const Routine& routine) const {
-  if (needs_grants() && !routine.name.empty() && !routine.is_internal && !routine.is_trigger) {
+  if (needs_grants() && !routine.name.empty() && !routine.is_internal && !routine.is_trigger &&
+      !is_granted(routine, grants_)) {
     check_grant({Privilege::kExecute, routine.name});
   }
 }
@@ -67,8 +74,7 @@ void RoutineRunner::call_routine(const RoutinePointer& routine, RowView argument
   check_call(*routine);
   if (!needs_grants() ||
       !(routine->is_internal ||
-        (routine->is_security_definer &&
-         (routine->is_trigger || grants_.contains({Privilege::kExecute, routine->name}))))) {
+        (routine->is_security_definer && (routine->is_trigger || is_granted(*routine, grants_))))) {
     return run_routine(routine, arguments, context, sink);
   }
   has_definer_rights_ = true;

@@ -8,7 +8,7 @@
 #include "gateway/runtime/row_locks.h"
 #include "gateway/runtime/staging_leases.h"
 #include "gateway/sql_error.h"
-#include "security/user.h"
+#include "security/grant_edit.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb::gateway {
@@ -45,7 +45,7 @@ struct ClusterContext {
   AsyncClient& client;
   RowLockTable& row_locks;  // Of the whole gateway.
   // It blocks, and is thread-safe.
-  std::function<Status(const GrantChange&)> change_grants = [](const GrantChange&) {
+  std::function<Result<std::string>(const GrantEdit&)> change_grants = [](const GrantEdit&) {
     return Status(ErrorCode::kUnavailable, "there is no cluster");
   };
   MetricRegistry metrics;

@@ -2,72 +2,54 @@
 
 #include <thread>
 
-#include "client/admin_client.h"
+#include "client/grant_editor.h"
 #include "common/errors.h"
 #include "io/poller.h"
 
 namespace tessdb::gateway {
 namespace {
 
-// The leader orders concurrent changes.
-Status attempt_change(AdminClient& client, const GrantChange& change, Duration timeout) {
-  const std::vector<Result<NodeStatus>> statuses = client.get_statuses(1s);
-  const View* view = nullptr;
-  for (const Result<NodeStatus>& status : statuses) {
-    if (status.is_ok() && status->view &&
-        (view == nullptr || status->view->number > view->number)) {
-      view = &*status->view;
-    }
-  }
-  if (view == nullptr) {
-    return {ErrorCode::kUnavailable, "no node answers"};
-  }
-  TESSDB_ASSIGN_OR_RETURN(list, client.list_users(view->leader, "", timeout));
-  TESSDB_RETURN_IF_ERROR(list.status);
-  TESSDB_ASSIGN_OR_RETURN(directory, UserDirectory::parse(list.directory));
-  const UserMap users = directory.get_users();
-  const auto entry = users.find(change.user);
-  if (entry == users.end()) {
-    return make_error(ErrorCode::kNotFound, "user {} does not exist", quote_excerpt(change.user));
-  }
-  TESSDB_ASSIGN_OR_RETURN(user, apply_grant_change(entry->second, change));
-  TESSDB_ASSIGN_OR_RETURN(
-      reply,
-      client.change_user(view->leader, {0, change.user, to_string(entry->second), to_string(user)},
-                         timeout));
-  return reply.status;
+bool has_effect(const GrantEdit& edit, const UserMap& users) {
+  const Result<UserMap> edited = edit.apply_to(users);
+  return !edited.is_ok() || std::ranges::any_of(*edited, [&](const auto& entry) {
+    return entry.second != users.at(entry.first);
+  });
+}
+
+// The gateway's processes change with the site that serves.
+Result<std::string> attempt_at_current_site(GatewayState& gateway, const GrantEdit& edit) {
+  ClusterConfig config = gateway.config;
+  config.processes = gateway.get_processes();
+  TESSDB_ASSIGN_OR_RETURN(client, AdminClient::create(config));
+  return attempt_grant_edit(*client, edit, gateway.request_timeout);
 }
 
 }  // namespace
 
-Status write_grants(GatewayState& gateway, const GrantChange& change) {
-  constexpr Duration kRetryDelay = 10ms;
-  constexpr std::array kTransientErrors = {ErrorCode::kUnavailable, ErrorCode::kConflict,
-                                           ErrorCode::kDeadlineExceeded, ErrorCode::kOverloaded};
-  ClusterConfig config = gateway.config;
-  config.processes = gateway.get_processes();
-  TESSDB_ASSIGN_OR_RETURN(client, AdminClient::create(config));
+Result<std::string> write_grants(GatewayState& gateway, const GrantEdit& edit) {
+  constexpr Duration kRetryDelay = 20ms;
+  if (edit.users.empty() && !has_effect(edit, gateway.users.get_users())) {
+    return std::string();
+  }
   const TimePoint deadline = read_clock() + gateway.request_timeout;
-  for (Status status;
-       !(status = attempt_change(*client, change, gateway.request_timeout)).is_ok();) {
-    if (std::ranges::count(kTransientErrors, status.get_code()) == 0) {
-      return status;
+  Result<std::string> warning = attempt_at_current_site(gateway, edit);
+  for (; !warning.is_ok(); warning = attempt_at_current_site(gateway, edit)) {
+    if (!is_transient_edit_error(warning.get_code())) {
+      return warning;
     }
     if (read_clock() >= deadline) {
       return make_error(ErrorCode::kUnavailable, "{}; the change may have taken effect",
-                        status.get_message());
+                        warning.get_status().get_message());
     }
     std::this_thread::sleep_for(kRetryDelay);
   }
   // A lease that starts from now on covers the change, and no statement runs without a lease.
   const TimePoint end_time = read_clock() + kUsersLease;
-  const auto is_applied = [&](const Grant& grant) {
-    return gateway.users.get_user(change.user).grants.contains(grant) != change.is_revocation;
-  };
-  while (read_clock() < end_time && !std::ranges::all_of(change.grants, is_applied)) {
+  while (gateway.users_lease_end.load() < end_time && read_clock() < end_time &&
+         has_effect(edit, gateway.users.get_users())) {
     std::this_thread::sleep_for(1ms);
   }
-  return {};
+  return warning;
 }
 
 }  // namespace tessdb::gateway

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "gateway/runtime/gateway_state.h"
+#include "security/grant_edit.h"
 
 namespace tessdb::gateway {
 
-// Makes `change` at the cluster's leader, and returns once `gateway` knows it. It blocks, and is
-// thread-safe.
-Status write_grants(GatewayState& gateway, const GrantChange& change);
+// Makes `edit` at the site that serves, and returns the leader's warning, if any, once `gateway`
+// knows the result. It blocks, and is thread-safe.
+Result<std::string> write_grants(GatewayState& gateway, const GrantEdit& edit);
 
 }  // namespace tessdb::gateway

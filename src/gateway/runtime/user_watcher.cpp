@@ -56,7 +56,7 @@ void UserWatcher::watch_users(const std::stop_token& stop) {
     if (status.is_ok() || is_denied) {
       gateway_.is_access_denied = is_denied;
     }
-    // A silent node may only be paused.
+    // A silent node may only be paused, and statements wait for a switchover.
     if (status.get_code() != ErrorCode::kDeadlineExceeded) {
       gateway_.is_lease_refused = first_failure_time <= now - kRefusalDelay;
     }
@@ -128,7 +128,9 @@ Status UserWatcher::fetch_users_from(NodeId node) {
     standby_addresses_ = reply.standby_nodes;
   }
   if (!reply.is_serving) {
-    return make_error(ErrorCode::kUnavailable, "node {} does not serve", node);
+    return make_error(
+        reply.is_switching_over ? ErrorCode::kDeadlineExceeded : ErrorCode::kUnavailable,
+        "node {} does not serve", node);
   }
   if (reply.directory.empty()) {
     return {};

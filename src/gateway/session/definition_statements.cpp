@@ -132,6 +132,7 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
       creation != nullptr && attempt >= kMaxExclusiveNameAttemptCount) {
     creation->exclusive_names.clear();
   }
+  exclude_new_overloads_from_grants(invocation, *definition.change);
   write_audit_record(describe_change(*definition.change));
   std::optional<SqlError> failure;
   try {

@@ -172,6 +172,11 @@ class SqlSession final : public SessionContext {
 
   // access_statements.cpp
   std::string execute_grant(const Invocation& invocation);
+  Status apply_grant_edit(const Invocation& invocation, const GrantEdit& edit);
+  // Call it before `change`. It limits privileges on a name to the functions that have it now.
+  void exclude_new_overloads_from_grants(const Invocation& invocation, const CatalogChange& change);
+  // Like execute_definition. It also removes the privileges on the objects that it drops.
+  std::string execute_drop(const Invocation& invocation);
   void write_audit_record(std::string_view action) const;
 
   // addition_statements.cpp
@@ -228,6 +233,7 @@ class SqlSession final : public SessionContext {
   std::vector<Savepoint> savepoints_;
   std::uint64_t last_savepoint_number_ = 0;
   std::optional<Epoch> last_commit_epoch_;
+  Epoch epoch_before_grant_;            // The last of those for which a GRANT has waited.
   bool may_have_other_client_ = false;  // Than the one whose commit that was.
 };
 

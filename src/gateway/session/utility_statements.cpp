@@ -66,7 +66,8 @@ std::string SqlSession::execute_utility(const Invocation& invocation) {
     }
   }
   if (is_definition(invocation.statement.node) || is_object_definition(invocation.statement.node)) {
-    return execute_definition(invocation);
+    return invocation.statement.node.get_type() == "DropStmt" ? execute_drop(invocation)
+                                                              : execute_definition(invocation);
   }
   if (is_builtin_extension(invocation.statement.node)) {
     return "CREATE EXTENSION";

@@ -4,7 +4,6 @@
 GRANT names two users, and the second does not exist. It fails with 42704, but the first user has
 the privilege. Control: the missing user comes first.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user
 from reproductions.common import require, run_reproduction, start_cluster

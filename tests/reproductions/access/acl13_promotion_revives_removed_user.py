@@ -4,7 +4,6 @@ An admin is removed while the standby is paused. The primary is then lost, and t
 The command does not mention users, and the removed admin creates a table. Control: she is removed
 before the pause.
 """
-# Known issue: expected to fail.
 
 import signal
 import time

@@ -4,7 +4,6 @@ A user had SELECT on a table that was dropped, and EXECUTE on get_balance(int). 
 creates another table of that name, and a SECURITY DEFINER overload for internal use. The user reads
 the new table and changes a balance, without a new GRANT. Control: the new objects have new names.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user
 from reproductions.common import run_reproduction, start_cluster

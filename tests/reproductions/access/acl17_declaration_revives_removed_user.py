@@ -4,7 +4,6 @@ A user is removed while one rack is cut off. The serving rack and the arbitrator
 operator declares them stopped. The command does not mention users, and the removed user logs in and
 writes. Control: the user is removed before the cut.
 """
-# Known issue: expected to fail.
 
 from harness.cluster import ARBITRATOR
 from reproductions.access.support import add_user, run_as_user, wait_until

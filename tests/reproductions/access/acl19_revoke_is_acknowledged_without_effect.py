@@ -4,7 +4,6 @@ The admin revokes SELECT on a view, on a misspelled table, and on `public.subscr
 command line. Each reports success without a warning, and the user still reads. Control: the table's
 name.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -5,7 +5,6 @@ An admin erases the PINs of a table, and then grants SELECT on it. All hosts los
 returns. The recovery undoes the UPDATE but keeps the later GRANT, and the user reads the PINs.
 Control: the power is lost a second later.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -3,7 +3,6 @@
 One DROP TABLE names 50 monthly tables and `subscriber_account`. No log records that the latter
 was dropped. Control: 5 monthly tables.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -2,7 +2,6 @@
 
 --control runs the same statements without the switchover.
 """
-# Known issue: expected to fail.
 
 import threading
 import time
@@ -34,7 +33,8 @@ def check_promise(directory, is_control):
         connection = gateway.connect()
         for index in range(TABLE_COUNT):
             connection.execute(f"CREATE TABLE secret{index} (id int PRIMARY KEY)")
-            connection.execute(f"GRANT SELECT ON secret{index} TO clerk")
+        tables = ", ".join(f"secret{index}" for index in range(TABLE_COUNT))
+        connection.execute(f"GRANT SELECT ON {tables} TO clerk")
         wait_for_protection(primary)
 
         revoked_indexes, stop_event = [], threading.Event()

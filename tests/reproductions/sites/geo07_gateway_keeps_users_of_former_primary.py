@@ -4,7 +4,6 @@ The former primary is cut off from the standby and the observer, but not from th
 gateway sends statements to the promoted site, and keeps taking its users from the former primary.
 --control kills the former primary instead of cutting it off.
 """
-# Known issue: expected to fail.
 
 import time
 

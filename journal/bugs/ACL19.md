@@ -1,0 +1,3 @@
+# ACL19
+
+See [ACL9](ACL9.md).
