@@ -179,10 +179,11 @@ std::optional<NodeId> ChangeReader::choose_node(PartitionId partition, const Vie
     source.error = make_error(ErrorCode::kUnavailable, "no live node has {}; nodes {} are absent",
                               text, fmt::join(absent_nodes, ", "));
   } else {
-    error_ = make_error(ErrorCode::kExpired,
-                        "the position is too old: no node has {}, because it exceeded "
-                        "durability.max_retained_log_bytes or its disks were replaced",
-                        text);
+    error_ = make_error(
+        ErrorCode::kExpired,
+        "the position is too old: no node has {}, because it exceeded "
+        "durability.max_retained_log_bytes or the free disk space, or its disks were replaced",
+        text);
   }
   source.time = context_.now + kAbsentNodeRetryDelay;
   return std::nullopt;

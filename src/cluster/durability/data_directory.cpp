@@ -251,15 +251,33 @@ std::vector<std::string> DataDirectory::release_obsolete_files(
   return names;
 }
 
+// A full disk stops all writes, and the command that would drop the consumer. So the log leaves a
+// quarter of the disk free. It may always use one quarter, so that other files that fill the disk
+// do not end a consumer that lags a little.
+std::uint64_t DataDirectory::compute_retention_limit() const {
+  const std::optional<DiskSpace> space = files_.measure_space();
+  if (!space) {
+    return settings_.max_retained_log_bytes;
+  }
+  std::uint64_t usable_bytes = space->available_bytes;
+  for (const auto& [segment, byte_count] : segment_sizes_) {
+    usable_bytes += byte_count;
+  }
+  const std::uint64_t quarter_bytes = space->total_bytes / 4;
+  return std::min(settings_.max_retained_log_bytes,
+                  std::max(usable_bytes, 2 * quarter_bytes) - quarter_bytes);
+}
+
 std::optional<LogRetention> DataDirectory::get_retention() const {
   if (!retained_epoch_) {
     return std::nullopt;
   }
   LogRetention retention{*retained_epoch_, log_end_.segment};
+  const std::uint64_t limit_bytes = compute_retention_limit();
   std::uint64_t byte_count = 0;
   for (auto segment = segment_sizes_.rbegin(); segment != segment_sizes_.rend(); ++segment) {
     byte_count += segment->second;
-    if (byte_count > settings_.max_retained_log_bytes) {
+    if (byte_count > limit_bytes) {
       break;
     }
     retention.first_segment = segment->first;

@@ -32,7 +32,7 @@ class DataDirectory {
   std::vector<std::string> release_obsolete_files(Epoch durable_epoch,
                                                   const std::vector<Epoch>& restart_epochs);
   // Makes release_obsolete_files keep the records after the close of `epoch`, in the last
-  // max_retained_log_bytes of the log.
+  // max_retained_log_bytes of the log, or less on a disk that fills up.
   void retain_log(std::optional<Epoch> epoch) { retained_epoch_ = epoch; }
   // The next write_watermark stores it. See WatermarkRecord.
   void set_subscription_epoch(std::optional<Epoch> epoch) { watermark_.subscription_epoch = epoch; }
@@ -86,6 +86,7 @@ class DataDirectory {
   // Indexes the entries before `end` and advances log_end_. Stops with kCorruption at invalid data.
   Status scan_segment(LogOffset end);
   Status start_segment();
+  [[nodiscard]] std::uint64_t compute_retention_limit() const;
   [[nodiscard]] std::optional<LogRetention> get_retention() const;
   void index_entry(const LogEntry& entry, EntryLocation location);
   void advance_log_end(LogOffset end);

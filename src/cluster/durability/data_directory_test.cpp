@@ -218,5 +218,27 @@ TEST_F(DataDirectoryTest, ReleasesASegmentOnceEveryPartitionHasALaterCheckpoint)
   EXPECT_THAT(directory_->summarize().restorable, ElementsAre(EpochRange{{1, 7}, {1, 8}}));
 }
 
+TEST_F(DataDirectoryTest, RetainedLogLeavesAQuarterOfTheDiskFreeButMayAlwaysUseOne) {
+  ASSERT_TRUE(complete_epochs(120).is_ok());
+  directory_->retain_log(Epoch{1, 1});
+  for (const PartitionId partition : {PartitionId{0}, PartitionId{1}}) {
+    directory_->get_images(partition).add_checkpoint(
+        {.image = {5}, .start = {{1}, 118}, .end_lsn = 119, .epoch = {1, 120}});
+  }
+  const std::uint64_t log_bytes = directory_->sum_retained_bytes();
+  const auto release_on_disk = [&](std::uint64_t total_bytes) {
+    disk_.get_conditions().total_bytes = total_bytes;
+    directory_->release_obsolete_files({1, 120}, {});
+    return static_cast<double>(directory_->sum_retained_bytes()) / static_cast<double>(log_bytes);
+  };
+  EXPECT_EQ(release_on_disk(2 * log_bytes), 1);
+  EXPECT_NEAR(release_on_disk(log_bytes), 0.7, 0.1);
+  // The released files still exist, so they now act like those of another program.
+  for (int count = 0; count < 3; ++count) {
+    release_on_disk(log_bytes);
+  }
+  EXPECT_NEAR(release_on_disk(log_bytes), 0.22, 0.05);
+}
+
 }  // namespace
 }  // namespace tessdb

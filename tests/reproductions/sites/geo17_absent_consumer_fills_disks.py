@@ -3,7 +3,6 @@
 The manual sizes a disk as 4 times the memory limit, but the retention is 8 GiB on any disk.
 --control has no subscription.
 """
-# Known issue: expected to fail.
 
 import os
 import time
