@@ -700,8 +700,14 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
   if (compiled->is_scan && operation_count > 1) {
     return make_invalid("a scan must be the only operation of its program");
   }
-  compiled->is_lease_operation =
-      operation_count == 1 && program.operations[0].table == kStagingLeaseTable;
+  // TRUNCATE and consumers must work at the memory limit. The number of tables bounds their leases,
+  // and a subscription's rows exist from its creation.
+  compiled->ignores_memory_limit =
+      (operation_count == 1 && program.operations[0].table == kStagingLeaseTable) ||
+      std::ranges::all_of(program.operations, [](const auto& operation) {
+        return operation.table == kSubscriptionTable &&
+               (operation.kind == OperationKind::kRead || operation.kind == OperationKind::kUpdate);
+      });
   extend_fetched_columns(compiled->operations);
   mark_final_accesses(*compiled);
   list_broadcast_operations(*compiled);

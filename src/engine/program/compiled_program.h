@@ -167,8 +167,8 @@ struct CompiledProgram {
   // It uses only closed tables. Moving their rows frees as much as it needs, so it has no memory
   // limit.
   bool is_migration = false;
-  bool is_lease_operation = false;  // Its only operation is on kStagingLeaseTable.
-  bool requires_dry_run = false;    // An operation has defers_unique_checks or omits_reads.
+  bool ignores_memory_limit = false;
+  bool requires_dry_run = false;  // An operation has defers_unique_checks or omits_reads.
   bool is_read_only = true;
   bool is_scan = false;
   bool writes_reference_table = false;

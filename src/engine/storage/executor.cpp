@@ -209,8 +209,7 @@ Status Executor::execute(const RowStore& store, const BoundProgram& program,
           workspace_->writes.add_written_rows(program.get_program(), state, output_)) {
     return fail_operation(program.get_program(), *failed_index, state, output_, options.part);
   }
-  // TRUNCATE must work at the memory limit, and the number of tables bounds their leases.
-  return program.get_program().is_lease_operation
+  return program.get_program().ignores_memory_limit
              ? Status()
              : check_memory_limit(store, output_.memory_growth, options.memory_limit);
 }

@@ -3,7 +3,6 @@
 Inserts fill the memory, and updates continue, as documented. The operator then adds a column.
 Control: the inserts stop at half of the limit.
 """
-# Known issue: expected to fail.
 
 import time
 
