@@ -91,7 +91,8 @@ Status read_subscription(const SubscriptionOptions& options) {
       TESSDB_RETURN_IF_ERROR(pump.acknowledge_in_background(*batch));
     }
   }
-  return pump.wait_for_durable_position();
+  TESSDB_RETURN_IF_ERROR(pump.wait_for_durable_position());
+  return pump.check_completion();
 }
 
 // The consumer has every batch up to its position, and needs none of the empty ones that follow.
@@ -109,7 +110,8 @@ Status acknowledge_position(Client& client, const SubscriptionOptions& options) 
     last_batch = batch;
   }
   TESSDB_RETURN_IF_ERROR(last_batch ? pump.acknowledge_batch(*last_batch) : Status());
-  return pump.wait_for_durable_position();
+  TESSDB_RETURN_IF_ERROR(pump.wait_for_durable_position());
+  return pump.check_completion();
 }
 
 }  // namespace

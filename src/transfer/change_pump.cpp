@@ -91,6 +91,14 @@ bool ChangePump::is_finished() const {
   return has_stop_signal || (last_epoch_ && position_ >= *last_epoch_);
 }
 
+Status ChangePump::check_completion(bool has_other_work) const {
+  return last_epoch_ && (position_ < *last_epoch_ || has_other_work) && has_stop_signal
+             ? make_error(ErrorCode::kCancelled,
+                          "a signal has ended the command at epoch {}, before it was complete",
+                          position_)
+             : Status();
+}
+
 Status ChangePump::tolerate_outage(const Status& error) const {
   if (last_epoch_ || !is_outage(error)) {
     return error;

@@ -28,6 +28,8 @@ class ChangePump {
   [[nodiscard]] Epoch get_position() const { return position_; }
   [[nodiscard]] static bool is_interrupted();
   [[nodiscard]] bool is_finished() const;
+  // Without `follows`, fails if a signal has left batches unread, or `has_other_work`.
+  Status check_completion(bool has_other_work = false) const;
   // Returns std::nullopt after a signal. A pump that follows also does after an outage's timeout.
   Result<std::optional<ChangeBatch>> read_batch();
 

@@ -75,6 +75,7 @@ class Archiver {
       TESSDB_RETURN_IF_ERROR(*batch ? archive_batch(**batch) : save_progress());
     }
     TESSDB_RETURN_IF_ERROR(save_progress());
+    TESSDB_RETURN_IF_ERROR(pump_->check_completion(backup_ || !last_batch_));
     return index_;
   }
 

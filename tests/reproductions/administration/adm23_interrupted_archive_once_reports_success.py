@@ -2,7 +2,6 @@
 
 It gets SIGTERM during its first backup, as at a shutdown of its host. Control: it gets no signal.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import BackgroundTool, Gateway, start_cluster
 from reproductions.common import run_reproduction
