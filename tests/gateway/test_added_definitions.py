@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import itertools
-import time
 
 import psycopg
 import pytest
@@ -184,6 +183,8 @@ def test_concurrent_inserts_satisfy_a_partial_unique_index(connection, connect):
 def test_advisory_lock_delays_another_block(connection, connect):
     other = connect()
     connection.execute("BEGIN; SELECT pg_advisory_xact_lock(1, 2)")
-    start_time = time.monotonic()
-    other.execute("BEGIN; SELECT pg_advisory_xact_lock(1, 2); COMMIT")
-    assert time.monotonic() - start_time >= 1
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        other.execute("BEGIN; SET LOCAL statement_timeout = '1.5s'; "
+                      "SELECT pg_advisory_xact_lock(1, 2)")
+    connection.execute("COMMIT")
+    other.execute("ROLLBACK; BEGIN; SELECT pg_advisory_xact_lock(1, 2); COMMIT")

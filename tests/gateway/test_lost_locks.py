@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import select
+import signal
 
 import psycopg
 import pytest
@@ -30,14 +31,46 @@ def other(request, connect, second_gateway):
             yield connection
 
 
-def test_advisory_lock_that_another_block_has_taken_fails_its_holder(connection, other):
-    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(-7), pg_advisory_xact_lock(8, 9)")
-    other.execute("BEGIN; SELECT pg_advisory_xact_lock(8, 9); COMMIT")
+def test_advisory_lock_lasts_until_its_gateway_stops_renewing_it(shared_cluster, connection):
+    process, server, port = start_gateway(shared_cluster)
+    wait_for_readiness(port, "ok")
+    lock = "BEGIN; SELECT pg_advisory_xact_lock(-7), pg_advisory_xact_lock(8, 9)"
+    with open_connection(server) as holder:
+        holder.execute(lock)
+        connection.execute("BEGIN; SELECT pg_advisory_xact_lock(7); COMMIT")
+        connection.execute("SET statement_timeout = '6.5s'")  # It outlasts the expiry.
+        with pytest.raises(errors.QueryCanceled):
+            connection.execute(lock)
+        process.send_signal(signal.SIGSTOP)
+        connection.execute(f"ROLLBACK; SET statement_timeout = '100s'; {lock}; COMMIT")
+        process.send_signal(signal.SIGCONT)
+        wait_for_readiness(port, "ok")
+        with pytest.raises(errors.SerializationFailure):
+            holder.execute("COMMIT")
+
+
+@pytest.mark.parametrize("locking_query", [
+    "SELECT FROM account WHERE id = 1 FOR UPDATE",
+    "SELECT FROM account WHERE phone = '+1' FOR UPDATE",
+    "SELECT id FROM account ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    "SELECT lock_account(1)"])
+def test_write_that_passes_a_row_lock_fails_its_holder(connection, other, locking_query):
+    connection.execute("CREATE OR REPLACE FUNCTION lock_account(key int) RETURNS int LANGUAGE sql "
+                       "AS 'SELECT id FROM account WHERE id = key FOR UPDATE'")
+    connection.execute(f"BEGIN; {locking_query}")
+    other.execute("UPDATE account SET balance = balance + 7 WHERE id = 1")
     with pytest.raises(errors.SerializationFailure):
-        connection.execute("COMMIT")
-    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(-7)")
-    other.execute("BEGIN; SELECT pg_advisory_xact_lock(7); COMMIT")
-    connection.execute("UPDATE account SET balance = 0 WHERE id = 1; COMMIT")
+        connection.execute("UPDATE account SET balance = 90 WHERE id = 1; COMMIT")
+    connection.execute("ROLLBACK")
+    assert connection.execute("SELECT balance FROM account WHERE id = 1").fetchone() == (107,)
+
+
+def test_lock_of_an_inserted_row_ignores_other_rows(connection, other):
+    connection.execute("BEGIN; INSERT INTO account VALUES (3); "
+                       "SELECT FROM account WHERE id IN (1, 3) FOR UPDATE")
+    other.execute("INSERT INTO account SELECT generate_series(4, 2000); "
+                  "DELETE FROM account WHERE id = 2")
+    connection.execute("COMMIT")
 
 
 def test_lock_timeout_ends_the_wait_for_an_advisory_lock(connection, other):

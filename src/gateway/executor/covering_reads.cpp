@@ -92,6 +92,17 @@ Step CoveringReadFactory::make_existence_read(const SqlTablePointer& table, Prim
   return {table, source, std::move(key)};
 }
 
+// The row of a reference table has another version in each partition.
+Step CoveringReadFactory::make_version_read(const SqlTablePointer& table, PrimaryKey key) {
+  TemplatePointer& source = version_reads_[table.get()];
+  if (!source) {
+    source = build_keyed_read(*table, {}, key.size(), {});
+    source = table->get_schema().is_reference ? source->make_covering_read()
+                                              : source->insert_returned_values({row_version()}, 0);
+  }
+  return {table, source, std::move(key)};
+}
+
 void CoveringReadFactory::add_unique_lookups(const Step& step, const ValueRows& rows,
                                              std::vector<Step>& lookups) {
   if (!step.adds_unique_entries) {

@@ -13,6 +13,8 @@ class CoveringReadFactory {
   // Returns a read of the rows of each of `steps`. For a plain INSERT, only their existence counts.
   std::vector<Step> make_row_reads(const std::vector<Step>& steps, RowSizeCheck size_check);
   Step make_existence_read(const SqlTablePointer& table, PrimaryKey key);
+  // Returns a read whose result changes with each write of the row by another transaction.
+  Step make_version_read(const SqlTablePointer& table, PrimaryKey key);
   // Appends a lookup for each unique key value that `step` has written or, if it has failed, may
   // have tried to write. `rows` are those of its row read. A lookup returns a primary key.
   void add_unique_lookups(const Step& step, const ValueRows& rows, std::vector<Step>& lookups);
@@ -26,6 +28,7 @@ class CoveringReadFactory {
                        std::vector<Step>& lookups);
 
   std::map<const SqlTable*, TemplatePointer> existence_reads_;
+  std::map<const SqlTable*, TemplatePointer> version_reads_;
   std::map<const UniqueKey*, TemplatePointer> lookups_;
 };
 

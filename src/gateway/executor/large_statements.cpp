@@ -138,7 +138,7 @@ void SqlTransaction::commit_with_slices() {
   // A request without a written row needs an ID to be a write.
   const bool has_visible_id = id_.has_value();
   get_or_create_id();
-  const Evaluation evaluation = submit_steps(steps_.select_all_steps(), Mode::kCommit);
+  const Evaluation evaluation = submit_checked_steps(steps_.select_all_steps(), Mode::kCommit);
   if (!has_visible_id && evaluation.result.get_code() == ErrorCode::kConflict) {
     id_.reset();
     has_used_id_ = false;

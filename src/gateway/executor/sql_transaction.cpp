@@ -111,10 +111,11 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
              ? Mode::kDryRun
              : mode;
   link_unique_updates(steps);
+  const bool leases_row = leases_ != nullptr && steps[0].lease_mode == LeaseMode::kExclusive;
   const bool has_new_lock = mode == Mode::kDryRun && take_write_locks(steps);
   for (Step& step : steps) {
-    if (steps_.get_dependencies().has_dependency(step, statement_begin_.step_count,
-                                                 query_begin_.step_count) ||
+    if (steps_.depends_on_other_writer(step, statement_begin_.step_count,
+                                       query_begin_.step_count) ||
         (hidden_begin_.step_count < hidden_end_.step_count &&
          steps_.get_dependencies().has_dependency(step, hidden_begin_.step_count,
                                                   hidden_end_.step_count))) {
@@ -129,7 +130,8 @@ bool SqlTransaction::execute_steps(std::vector<Step> steps, Mode mode, ResultVis
   are_slices_validated_ = false;
   const Evaluation evaluation = mode == Mode::kCommit
                                     ? submit_steps(steps_.select_all_steps(), mode)
-                                    : order_large_read(evaluate_new_steps(first_index));
+                                : leases_row ? evaluate_leasing_read()
+                                             : order_large_read(evaluate_new_steps(first_index));
   if (can_outlive_error_ && is_revealing_error(evaluation.selection, evaluation.result)) {
     throw_validated_error(evaluation, first_index);
   }
@@ -199,16 +201,15 @@ void SqlTransaction::commit() {
   }
   // All results of a read-only transaction held at its last validation.
   if (!id_ && !steps_.get_dependencies().has_write()) {
-    // A write of another gateway may have passed the lease of a locked row.
-    if (requires_explicit_locks_ && explicit_holder_ && steps_.size() > 0) {
-      check_result(submit_steps(steps_.select_observations(), Mode::kDryRun));
+    if (requires_explicit_locks_ && !lock_checks_.empty()) {
+      check_result(submit_checked_steps({}, Mode::kDryRun));
     }
     if (waits_for_durability_ && needs_durable_reads_ && read_epoch_ != Epoch()) {
       cluster_.wait_until_durable(task_, std::exchange(read_epoch_, Epoch()));
     }
     return;
   }
-  check_result(submit_steps(steps_.select_all_steps(), Mode::kCommit));
+  check_result(submit_checked_steps(steps_.select_all_steps(), Mode::kCommit));
 }
 
 std::optional<Epoch> SqlTransaction::commit_and_restart() {
@@ -255,9 +256,8 @@ bool SqlTransaction::try_lock_row(const SqlTablePointer& table, ConflictKey lock
   if (leases_ == nullptr || ++tried_lease_count_ > kMaxTriedLeaseCount) {
     return true;
   }
-  Step read = CoveringReadFactory().make_existence_read(table, std::move(key));
-  read.lease_mode = LeaseMode::kExclusiveIfFree;
-  const Status status = submit_steps({{&read}}, Mode::kDryRun).result.get_status();
+  const Status status = lease_row(CoveringReadFactory().make_version_read(table, std::move(key)),
+                                  LeaseMode::kExclusiveIfFree);
   if (status.get_code() == ErrorCode::kConflict) {
     row_locks_.release_lock(lock_key);
     return false;
@@ -285,11 +285,10 @@ void SqlTransaction::lease_rows(const SqlTablePointer& table, std::vector<Primar
   std::map<std::string, Step> reads;
   for (PrimaryKey& key : keys) {
     const std::string encoded_key = encode_to_string(key);
-    reads.emplace(encoded_key, factory.make_existence_read(table, std::move(key)));
+    reads.emplace(encoded_key, factory.make_version_read(table, std::move(key)));
   }
   for (auto& [encoded_key, read] : reads) {
-    read.lease_mode = LeaseMode::kExclusive;
-    throw_if_error(submit_steps({{&read}}, Mode::kDryRun).result.get_status());
+    throw_if_error(lease_row(std::move(read), LeaseMode::kExclusive));
   }
 }
 

@@ -286,14 +286,23 @@ class SqlTransaction {
   void check_table_definitions() const;
   void forget_commit();
 
-  // write_locks.cpp
+  // explicit_locks.cpp
   void record_explicit_lock();
+  // `read` is from make_version_read.
+  Status lease_row(Step read, LeaseMode mode);
+  void add_lock_check(Step read, const OperationResult& result);
+  // Like submit_steps. After require_explicit_locks, it fails if a leased row has been written.
+  Evaluation submit_checked_steps(Selection selection, Mode mode);
+  // Makes the first dry run of the transaction, whose only step takes the lease of FOR UPDATE.
+  Evaluation evaluate_leasing_read();
   [[nodiscard]] bool has_lost_lock() const {
-    return has_lost_advisory_lock_ || (explicit_holder_ && explicit_holder_->is_revoked);
+    return has_lost_cluster_lock_ || (explicit_holder_ && explicit_holder_->is_revoked);
   }
   // Both throw 40001 after require_explicit_locks. The second also asks the cluster.
   void check_gateway_locks() const;
   void check_explicit_locks();
+
+  // write_locks.cpp
   // Both return true if a lock is new.
   bool take_write_locks(std::span<Step> steps);
   bool take_gateway_lock(const Step& step);
@@ -344,7 +353,8 @@ class SqlTransaction {
   RowLockSet row_locks_;
   std::map<ConflictKey, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
   RowLockTable::HolderPointer
-      explicit_holder_;  // Of the first lock that a statement has asked for.
+      explicit_holder_;            // Of the first lock that a statement has asked for.
+  std::vector<Step> lock_checks_;  // Of the leased rows. Like the locks, they outlast a restart.
   std::optional<AdvisoryLocks> advisory_locks_;
   std::vector<std::function<void()>> undo_actions_;  // Of the client's statement.
   std::optional<TransactionId> id_;                  // From get_or_create_id.
@@ -361,7 +371,7 @@ class SqlTransaction {
   bool has_client_statement_conflict_ = false;
   bool locks_writes_ = false;
   bool requires_explicit_locks_ = false;
-  bool has_lost_advisory_lock_ = false;
+  bool has_lost_cluster_lock_ = false;
   bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;
 };

@@ -2,7 +2,6 @@
 // locks each of them. Here a write takes a lock only if a concurrent one would fail the commit.
 
 #include "gateway/executor/sql_transaction.h"
-#include "io/poller.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -89,41 +88,6 @@ bool SqlTransaction::lock_selected_rows(const Step& step) {
     throw_if_error(status);
   }
   return true;
-}
-
-void SqlTransaction::take_advisory_lock(std::uint64_t key) {
-  constexpr std::uint64_t kKeyMask = 0x9E37'79B9'7F4A'7C15;  // The lowest keys are in use.
-  if (!advisory_locks_) {
-    advisory_locks_.emplace(cluster_, task_);
-  }
-  if (!advisory_locks_->has_lock(key)) {
-    // The gateway's lock orders its own sessions, so that only one of them polls the cluster.
-    const TimePoint start_time = read_clock();
-    row_locks_.acquire_locks({key ^ kKeyMask});
-    record_explicit_lock();
-    advisory_locks_->acquire_lock(key, start_time);
-  }
-}
-
-void SqlTransaction::record_explicit_lock() {
-  if (!explicit_holder_) {
-    explicit_holder_ = row_locks_.get_holder();
-  }
-}
-
-void SqlTransaction::check_gateway_locks() const {
-  if (requires_explicit_locks_ && has_lost_lock()) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "another transaction has taken a lock of this one after waiting for {} s",
-                   RowLockTable::kLockLease / 1s);
-  }
-}
-
-void SqlTransaction::check_explicit_locks() {
-  if (requires_explicit_locks_ && advisory_locks_) {
-    has_lost_advisory_lock_ = !advisory_locks_->are_locks_held();
-  }
-  check_gateway_locks();
 }
 
 bool SqlTransaction::take_write_locks(std::span<Step> steps) {

@@ -1,6 +1,7 @@
 #include "gateway/routine/routine_reach.h"
 
 #include "gateway/routine/token_reader.h"
+#include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
 namespace {

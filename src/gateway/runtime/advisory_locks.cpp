@@ -10,11 +10,17 @@ namespace {
 
 constexpr std::size_t kMaxAdvisoryLockCount = 4096;
 constexpr std::uint64_t kAdvisoryShardCount = 1024;
-constexpr Duration kMaxAdvisoryRetryDelay = 16ms;
+constexpr Duration kMaxAdvisoryRetryDelay = 32ms;
+constexpr Duration kAdvisoryLockExpiry = 5s;  // Ten renewals.
 constexpr const char* kHolderColumn = "renewal_count";
-constexpr const char* kGrantTimeColumn = "period_count";  // In milliseconds of the cluster's clock.
+constexpr const char* kRenewalTimeColumn =
+    "period_count";  // In milliseconds of the cluster's clock.
 
 KeySelector select_lock_row() { return {parameter(0), parameter(1)}; }
+
+std::int64_t read_cluster_milliseconds(AsyncClient& client) {
+  return client.get_cluster_time().time_since_epoch() / 1ms;
+}
 
 }  // namespace
 
@@ -29,27 +35,57 @@ AdvisoryLocks::~AdvisoryLocks() {
   }
 }
 
+void AdvisoryLocks::renew_locks() {
+  Program renewal;
+  renewal.update(kStagingLeaseTable, select_lock_row())
+      .skip_unless(column(kHolderColumn) == parameter(2))
+      .set(kRenewalTimeColumn, parameter(3));
+  for (const std::uint64_t key : keys_) {
+    std::vector<Value> parameters = list_lock_parameters(key);
+    parameters.emplace_back(read_cluster_milliseconds(cluster_.client));
+    execute_in_background(renewal, parameters);
+  }
+}
+
 void AdvisoryLocks::release_lock(std::uint64_t key) {
   Program release;
   release.erase(kStagingLeaseTable, select_lock_row())
       .skip_unless(column(kHolderColumn) == parameter(2));
-  const std::vector<Value> parameters = list_lock_parameters(key);
-  cluster_.client.execute_async(release,
+  execute_in_background(release, list_lock_parameters(key));
+}
+
+void AdvisoryLocks::execute_in_background(const Program& program,
+                                          const std::vector<Value>& parameters) {
+  cluster_.client.execute_async(program,
                                 std::vector<ValueView>(parameters.begin(), parameters.end()), {},
                                 [](const TransactionResult& /*result*/) {});
 }
 
-void AdvisoryLocks::acquire_lock(std::uint64_t key, TimePoint start_time) {
+void AdvisoryLocks::acquire_lock(std::uint64_t key) {
+  constexpr std::uint64_t kKeyMask = 0x9E37'79B9'7F4A'7C15;  // The lowest keys are in use.
+  if (keys_.contains(key)) {
+    return;
+  }
   if (keys_.size() == kMaxAdvisoryLockCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "the transaction has {} advisory locks",
                    kMaxAdvisoryLockCount);
   }
+  const TimePoint start_time = read_clock();
+  queue_locks_.acquire_locks({key ^ kKeyMask});
+  // After an outage, the wait gives the holder time for a renewal.
+  const TimePoint takeover_time = start_time + 1s;
   // An interrupted request may have taken it.
   absl::Cleanup release = [&] { release_lock(key); };
-  for (Duration delay = 1ms;
-       !try_acquire_lock(key, read_clock() >= start_time + RowLockTable::kLockLease);
+  for (Duration delay = 1ms; !try_acquire_lock(key, read_clock() >= takeover_time);
        delay = std::min(2 * delay, kMaxAdvisoryRetryDelay)) {
     task_.check_lock_timeout(start_time);
+    if (task_.get_remaining_time() == Duration::zero() &&
+        read_clock() >= start_time + cluster_.staging_leases.get_lease_duration()) {
+      throw SqlError(sqlstate::kQueryCanceled,
+                     "canceling statement after its wait for the advisory lock {}",
+                     static_cast<std::int64_t>(key))
+          .with_hint("Set statement_timeout to wait longer.");
+    }
     task_.sleep_for(delay);
   }
   std::move(release).Cancel();
@@ -57,16 +93,16 @@ void AdvisoryLocks::acquire_lock(std::uint64_t key, TimePoint start_time) {
 }
 
 bool AdvisoryLocks::try_acquire_lock(std::uint64_t key, bool may_take_over) {
-  const Expression is_free = !row_exists() || column(kGrantTimeColumn) <= parameter(4);
+  const Expression is_free = !row_exists() || column(kRenewalTimeColumn) <= parameter(4);
   Program acquisition;
   acquisition.upsert(kStagingLeaseTable, select_lock_row())
       .set(kHolderColumn, if_else(is_free, parameter(2), column(kHolderColumn)))
-      .set(kGrantTimeColumn, if_else(is_free, parameter(3), column(kGrantTimeColumn)))
+      .set(kRenewalTimeColumn, if_else(is_free, parameter(3), column(kRenewalTimeColumn)))
       .returning({new_column(kHolderColumn)});
-  const std::int64_t now = cluster_.client.get_cluster_time().time_since_epoch() / 1ms;
   std::vector<Value> parameters = list_lock_parameters(key);
+  const std::int64_t now = read_cluster_milliseconds(cluster_.client);
   parameters.emplace_back(now);
-  parameters.emplace_back(may_take_over ? now - RowLockTable::kLockLease / 1ms : 0);
+  parameters.emplace_back(may_take_over ? now - kAdvisoryLockExpiry / 1ms : 0);
   TransactionResult result = execute_program(acquisition, parameters);
   if (result.get_code() == ErrorCode::kUnknownTable) {
     cluster_.staging_leases.create_lease_table(task_);

@@ -7,9 +7,8 @@
 namespace tessdb::gateway {
 
 // The locks of pg_advisory_xact_lock that one transaction holds among all gateways. Each is a row
-// of kStagingLeaseTable with a random number for its holder. Like any lock of the gateway, it can
-// be taken from a holder for which another has waited for RowLockTable::kLockLease. Errors throw
-// SqlError.
+// of kStagingLeaseTable with a random number for its holder. Another transaction takes it only if
+// the holder's gateway has stopped renewing it. Errors throw SqlError.
 class AdvisoryLocks {
  public:
   AdvisoryLocks(ClusterContext& cluster, SessionTask& task);
@@ -17,15 +16,16 @@ class AdvisoryLocks {
   // Releases the locks in the background.
   ~AdvisoryLocks();
 
-  [[nodiscard]] bool has_lock(std::uint64_t key) const { return keys_.contains(key); }
-  // The transaction has waited for the lock since `start_time`.
-  void acquire_lock(std::uint64_t key, TimePoint start_time);
+  // Waits until the timeout of the statement or else of the gateway, which also ends a deadlock.
+  void acquire_lock(std::uint64_t key);
   // Returns false if another transaction has taken one of the locks.
   bool are_locks_held();
 
  private:
   bool try_acquire_lock(std::uint64_t key, bool may_take_over);
+  void renew_locks();
   void release_lock(std::uint64_t key);
+  void execute_in_background(const Program& program, const std::vector<Value>& parameters);
   // Returns the key of its row, and the holder.
   [[nodiscard]] std::vector<Value> list_lock_parameters(std::uint64_t key) const;
   TransactionResult execute_program(const Program& program, const std::vector<Value>& parameters);
@@ -34,6 +34,9 @@ class AdvisoryLocks {
   SessionTask& task_;
   std::int64_t holder_;
   std::set<std::uint64_t> keys_;
+  // It orders the sessions of this gateway, so that few of them poll the cluster.
+  RowLockSet queue_locks_{cluster_.row_locks, RowLockTable::Mode::kExclusive, task_};
+  StagingLeases::Renewal renewal_{cluster_.staging_leases, [this] { renew_locks(); }};
 };
 
 }  // namespace tessdb::gateway

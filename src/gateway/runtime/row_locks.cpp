@@ -82,7 +82,7 @@ bool RowLockTable::acquire_lock(std::uint64_t key, Mode mode, Scope scope, Sessi
     }
     const bool is_first = position == lock.waiters.begin();
     const TimePoint lease_end = std::max(lock.grant_time, arrival_time) + kLockLease;
-    if (is_first && (lock.is_free(mode) || read_clock() >= lease_end)) {
+    if (is_first && (lock.is_free(mode) || (read_clock() >= lease_end && lease_end <= deadline))) {
       lock.grant_to(holder, mode);
       return true;
     }

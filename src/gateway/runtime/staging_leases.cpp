@@ -20,6 +20,8 @@ TableSchema make_lease_schema() {
 
 }  // namespace
 
+Duration StagingLeases::get_lease_duration() const { return lease_period_count_ * kLeasePeriod; }
+
 void StagingLeases::acquire_lease(const std::string& name, SessionTask& task) {
   own_leases_[name] = State::kHeld;
   throw_if_error(renew_lease(name, task));
@@ -44,6 +46,9 @@ void StagingLeases::maintain_leases(SessionTask& task, Duration lease_duration,
     is_last = task.is_shutting_down();
     update_own_leases();
     if (read_clock() >= check_time) {
+      for (const std::function<void()>& renew : renewals_) {
+        renew();
+      }
       if (drops_expired_tables) {
         drop_expired_tables();
       }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "gateway/runtime/session_task.h"
@@ -14,7 +15,24 @@ struct ClusterContext;
 // stalled then fails to publish it. A table of release 0.3.0 has no counter, and stays.
 class StagingLeases {
  public:
+  // While it exists, `renew` is called in each period. That function must not wait.
+  class Renewal {
+   public:
+    Renewal(StagingLeases& leases, std::function<void()> renew)
+        : renewals_(leases.renewals_),
+          position_(renewals_.insert(renewals_.end(), std::move(renew))) {}
+    Renewal(const Renewal&) = delete;
+    ~Renewal() { renewals_.erase(position_); }
+
+   private:
+    std::list<std::function<void()>>& renewals_;
+    std::list<std::function<void()>>::iterator position_;
+  };
+
   explicit StagingLeases(ClusterContext& cluster) : cluster_(cluster) {}
+
+  // Returns the gateway's timeout, but at least 2 s.
+  [[nodiscard]] Duration get_lease_duration() const;
 
   // Precedes the creation of the table `name`. Throws SqlError, and release_lease must still
   // follow.
@@ -49,6 +67,7 @@ class StagingLeases {
   ClusterContext& cluster_;
   SessionTask* task_ = nullptr;
   std::int64_t lease_period_count_ = 0;
+  std::list<std::function<void()>> renewals_;
   std::map<std::string, State> own_leases_;
   std::map<std::string, Observation> observations_;
 };
