@@ -33,6 +33,8 @@ GroupView make_restarted_group(const GroupView& previous, Term term, Epoch resta
   if (const Seal* seal = find_seal_at(previous, restart_epoch)) {
     group.primaries = previous.primaries;
     group.seal = {SealState::kSealed, seal->term, seal->partitions, seal->epoch};
+    // A set without members makes a returning replica ask every process for its witness files.
+    group.former_witnesses = {{seal->term}};
   } else if (previous.last_outage.end <= restart_epoch) {
     group.last_outage = previous.last_outage;
   }
@@ -70,6 +72,9 @@ void keep_witnesses_of_sealed_groups(const PeerReportSet& peer_reports, View& ne
     const GroupView& previous = peer_reports.get_view().groups[index];
     if (!previous.is_sealed() || !next.groups[index].is_sealed()) {
       continue;
+    }
+    if (!previous.former_witnesses.empty()) {
+      next.groups[index].former_witnesses.clear();
     }
     for (WitnessSet set : previous.former_witnesses) {
       std::erase_if(set.members, [&](Member member) { return !is_live_process(next, member); });
@@ -274,7 +279,7 @@ std::vector<NodeId> list_extensible_disks(const PeerReportSet& peer_reports,
   std::vector<NodeId> nodes;
   for (const auto& [node, summary] : summaries) {
     const GroupView& group = view.get_group(node);
-    if (!group.witnesses.empty() &&
+    if (!group.list_witness_sets().empty() && !stays_offline(group, restart_epoch) &&
         (std::ranges::count(uncovered, view.topology.get_group(node)) > 0 ||
          (is_live_node_declared(peer_reports) && std::ranges::none_of(group.live, has_summary)))) {
       nodes.push_back(node);
@@ -355,7 +360,7 @@ std::variant<Epoch, Blocker> find_restart_epoch(const PeerReportSet& peer_report
                       "{}, and the data nodes only epoch {}; put the current directory back",
                       watermark, restart_epoch),
                   .allows_declaration = true,
-                  .needs_witness_logs = !view.get_group(view.leader).witnesses.empty()};
+                  .needs_witness_logs = !view.get_group(view.leader).list_witness_sets().empty()};
   for (const Member member : view.get_group(view.leader).live) {
     blocker.awaited_nodes.push_back(member.node);
   }

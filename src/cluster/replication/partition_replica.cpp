@@ -612,9 +612,10 @@ TimePoint PartitionReplica::poll_role(TimePoint now) {
   // Each fetched record restarts the stream, so on a slow link no start would arrive in time.
   const bool awaits_primary =
       follower_ && follower_->expects_start(now) && get_log_state() == LogState::kCurrent;
+  // No holder answers during a cluster recovery.
+  const bool has_holder = seal_fetcher_.has_source() && !context_.is_fenced;
   const bool needs_witnesses =
-      fetcher_ && !awaits_primary &&
-      !(get_group().is_sealed() && (is_at_seal() || seal_fetcher_.has_source()));
+      fetcher_ && !awaits_primary && !(get_group().is_sealed() && (is_at_seal() || has_holder));
   return std::min({needs_witnesses ? fetcher_->poll(now) : kNever, seal_fetcher_.poll(now),
                    follower_ ? follower_->poll(now) : kNever});
 }
