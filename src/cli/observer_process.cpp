@@ -54,6 +54,7 @@ Status run_observer(const ClusterConfig& config, const ObserverOptions& options)
   for (const int signal : {SIGTERM, SIGINT}) {
     std::signal(signal, [](int) { std::_Exit(EXIT_SUCCESS); });
   }
+  std::signal(SIGHUP, SIG_IGN);  // It has nothing to reload, and systemd would not restart it.
   start_logging("observer");
   spdlog::info("observing as user \"{}\", with a delay of {} s", credentials.user,
                options.delay_seconds);

@@ -3,11 +3,11 @@
 #include "cli/observer_process.h"
 #include "cli/standby_users.h"
 #include "client/admin_client.h"
+#include "client/connect.h"
 #include "cluster/standby/site_procedures.h"
 #include "common/errors.h"
 #include "config/config_file.h"
 #include "security/credentials.h"
-#include "tessdb/client.h"
 
 namespace tessdb {
 namespace {
@@ -25,8 +25,8 @@ struct StandbyOptions {
 
 void print_standby_wait(const std::string& reason) { fmt::print(stderr, "waiting: {}\n", reason); }
 
-Status check_cluster_is_empty(const std::string& config_path) {
-  TESSDB_ASSIGN_OR_RETURN(client, Client::connect(config_path));
+Status check_cluster_is_empty(const ClusterConfig& config, const std::string& config_path) {
+  TESSDB_ASSIGN_OR_RETURN(client, connect_to_own_site(config));
   TESSDB_ASSIGN_OR_RETURN(tables, client->list_tables());
   return tables.empty() ? Status()
                         : make_error(ErrorCode::kFailedPrecondition,
@@ -44,7 +44,8 @@ Status run_standby_create(const StandbyOptions& options) {
   const SiteProcedure procedure{standby, primary, options.timeout, print_standby_wait};
   TESSDB_ASSIGN_OR_RETURN(
       epoch, create_standby(
-                 procedure, key, [&] { return check_cluster_is_empty(options.config_path); },
+                 procedure, key,
+                 [&] { return check_cluster_is_empty(standby_config, options.config_path); },
                  [&] { return add_standby_passwords(primary_config, standby_config); }));
   fmt::print("epoch {} is protected\n", epoch);
   return {};

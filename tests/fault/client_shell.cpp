@@ -1,6 +1,6 @@
 // Runs one call of the client library for each line of standard input, and prints one line:
 // code, epoch, start and end (CLOCK_MONOTONIC, seconds), values and message, separated by tabs.
-// Usage: client_shell CLUSTER_TOML
+// Usage: client_shell CLUSTER_TOML, or client_shell PASSWORD_OF_ADMIN ADDRESS...
 
 #include <iostream>
 #include <sstream>
@@ -68,8 +68,9 @@ Reply run_command(Client& client, std::istream& input) {
 
 }  // namespace
 
-int main(int /*argc*/, char** argv) {
-  const auto client = Client::connect(std::filesystem::path(argv[1]));
+int main(int argc, char** argv) {
+  const auto client = argc > 2 ? Client::connect({argv + 2, argv + argc}, {"admin", argv[1]})
+                               : Client::connect(std::filesystem::path(argv[1]));
   std::cout << std::fixed << to_string(client.get_status()) << std::endl;
   for (std::string line; client.is_ok() && std::getline(std::cin, line);) {
     std::istringstream input(line);

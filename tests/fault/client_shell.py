@@ -25,13 +25,16 @@ class Reply:
 class ClientShell:
     """One client of the C++ library. client_shell.cpp lists the commands."""
 
-    def __init__(self, cluster):
-        command = ["setpriv", "--pdeathsig", "KILL", BUILD_DIRECTORY / "client_shell",
-                   cluster.config_path]
+    def __init__(self, cluster, addresses=()):
+        """Connect with the configuration file of `cluster`, or with its password to `addresses`."""
+        arguments = ([(cluster.directory / "admin_password").read_text().strip(), *addresses]
+                     if addresses else [cluster.config_path])
+        command = ["setpriv", "--pdeathsig", "KILL", BUILD_DIRECTORY / "client_shell", *arguments]
         self.process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE,
                                         stdout=subprocess.PIPE, text=True)
         cluster.cleanup.callback(kill_program, self.process)
-        assert self.process.stdout.readline().strip() == "ok"
+        status = self.process.stdout.readline().strip()
+        assert status == "ok", status
 
     def send(self, *arguments):
         print(*arguments, file=self.process.stdin, flush=True)

@@ -34,8 +34,21 @@ Status check_former_role(const SiteReplies& replies, const View& primary,
   if (view == nullptr) {
     return {};
   }
+  for (const SiteReply* answer : replies.list_answers()) {
+    if (answer->view && answer->view->cluster_id != view->cluster_id) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} of the standby belongs to cluster {:016x}; expected {:016x}, as the "
+                        "other processes",
+                        get_process_name(answer->process.node), answer->view->cluster_id,
+                        view->cluster_id);
+    }
+  }
   if (view->cluster_id != primary.cluster_id) {
-    return standby != nullptr ? Status() : check_empty();  // An earlier attempt has checked it.
+    // An earlier attempt has checked it, and only a cluster that still serves can have changed.
+    const Status status =
+        standby == nullptr || replies.has_serving_node() ? check_empty() : Status();
+    return standby == nullptr || status.get_code() == ErrorCode::kFailedPrecondition ? status
+                                                                                     : Status();
   }
   const bool is_superseded =
       view->site.role == SiteRole::kFenced ||
@@ -58,22 +71,50 @@ bool has_only_common_history(const SiteReplies& replies, const View& primary) {
   });
 }
 
-// A former primary keeps its placement, and with it the use of its disks.
-Result<Topology> choose_topology(const SiteClient& site, const SiteReplies& replies,
-                                 const View& primary) {
+// A fenced site cannot complete a resize, so the nodes that were to leave are left out.
+Topology remove_retiring_nodes(Topology topology) {
+  for (NodePlacement& node : topology.nodes) {
+    node.stage = node.stage == NodeStage::kActive ? node.stage : NodeStage::kRetired;
+  }
+  if (std::ranges::any_of(topology.partitions, [&](const PartitionPlacement& partition) {
+        return !topology.is_member(partition.preferred_primary);
+      })) {
+    topology.partitions.clear();
+  }
+  return topology;
+}
+
+// Waits for every process that is to become part of the standby.
+Result<SiteReplies> query_future_standby(const SiteProcedure& procedure) {
+  const auto query = [&]() -> Result<SiteReplies> {
+    const SiteReplies replies = procedure.standby.query_processes();
+    const Topology topology = remove_retiring_nodes(procedure.standby.get_topology());
+    SiteReplies::ReplyMap remaining = replies.get_all();
+    std::erase_if(remaining, [&](const auto& entry) { return !topology.has_process(entry.first); });
+    return require_all_answers(SiteReplies(std::move(remaining)), "standby");
+  };
+  return retry_site_query<SiteReplies>(procedure, get_answer_timeout(procedure), query);
+}
+
+// A configuration file does not describe the retired nodes, as the view of a former primary does.
+bool have_equal_processes(const Topology& first, const Topology& second) {
+  return first.list_processes() == second.list_processes() &&
+         std::ranges::all_of(first.list_processes(), [&](NodeId node) {
+           return first.nodes[node.value] == second.nodes[node.value];
+         });
+}
+
+// A former primary keeps its placement, and with it the use of its disks. So does a standby.
+Topology choose_topology(const SiteClient& site, const SiteReplies& replies, const View& primary) {
   Topology topology = site.get_topology();
   const StandbyDescription* standby = replies.find_standby();
   if (const View* view = replies.find_view()) {
     topology = view->topology;
-  } else if (standby != nullptr && standby->topology.nodes == topology.nodes) {
+  } else if (standby != nullptr && have_equal_processes(standby->topology, topology)) {
     topology = standby->topology;
   }
-  if (std::ranges::any_of(topology.list_processes(), [&](NodeId node) {
-        return topology.nodes[node.value].stage != NodeStage::kActive;
-      })) {
-    return Status(ErrorCode::kFailedPrecondition, "a resize of the standby's cluster is under way");
-  }
-  return make_standby_topology(topology, primary.topology.get_partition_count());
+  return make_standby_topology(remove_retiring_nodes(std::move(topology)),
+                               primary.topology.get_partition_count());
 }
 
 bool is_following(const SiteReplies& replies, const View& primary, const Topology& topology) {
@@ -156,14 +197,17 @@ Status check_copy_complete(SiteClient& standby) {
 Result<Epoch> create_standby(const SiteProcedure& procedure, const std::string& primary_key,
                              const std::function<Status()>& check_empty,
                              const std::function<Status()>& prepare_users) {
-  TESSDB_ASSIGN_OR_RETURN(replies, query_all_processes(procedure, procedure.standby));
+  TESSDB_ASSIGN_OR_RETURN(replies, query_future_standby(procedure));
   TESSDB_ASSIGN_OR_RETURN(
       primary_replies, retry_site_query<SiteReplies>(procedure, get_answer_timeout(procedure), [&] {
         return query_serving_primary(procedure.primary);
       }));
   const View* primary = primary_replies.find_view();
   TESSDB_RETURN_IF_ERROR(check_former_role(replies, *primary, check_empty));
-  TESSDB_ASSIGN_OR_RETURN(topology, choose_topology(procedure.standby, replies, *primary));
+  const Topology topology = choose_topology(procedure.standby, replies, *primary);
+  if (topology.list_processes() != procedure.standby.get_topology().list_processes()) {
+    procedure.standby.set_topology(topology);
+  }
   const std::vector<SiteAddress> addresses = list_site_addresses(topology);
   const std::vector<SiteAddress>& current = primary->site.standby_nodes;
   if (!current.empty() && std::ranges::find_first_of(current, addresses) == current.end()) {

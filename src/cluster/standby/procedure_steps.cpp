@@ -60,16 +60,19 @@ Result<Epoch> wait_for_protection(const SiteProcedure& procedure, Epoch epoch, D
   return protected_epoch;
 }
 
+Result<SiteReplies> require_all_answers(SiteReplies replies, std::string_view role) {
+  if (const Status status = replies.check_all_answered(); !status.is_ok()) {
+    return make_error(status.get_code(), "every process of the {} must answer: {}", role,
+                      status.get_message());
+  }
+  return replies;
+}
+
 Result<SiteReplies> query_all_processes(const SiteProcedure& procedure, SiteClient& site) {
-  const auto query = [&]() -> Result<SiteReplies> {
-    SiteReplies replies = site.query_processes();
-    if (const Status status = replies.check_all_answered(); !status.is_ok()) {
-      return make_error(status.get_code(), "every process of the {} must answer: {}",
-                        &site == &procedure.primary ? "primary" : "standby", status.get_message());
-    }
-    return replies;
-  };
-  return retry_site_query<SiteReplies>(procedure, get_answer_timeout(procedure), query);
+  return retry_site_query<SiteReplies>(procedure, get_answer_timeout(procedure), [&] {
+    return require_all_answers(site.query_processes(),
+                               &site == &procedure.primary ? "primary" : "standby");
+  });
 }
 
 }  // namespace tessdb

@@ -37,6 +37,9 @@ Status change_site_view(const SiteProcedure& procedure,
 // Returns once the standby has protected `epoch` or a later one, and the primary knows that.
 Result<Epoch> wait_for_protection(const SiteProcedure& procedure, Epoch epoch, Duration timeout);
 
+// Returns `replies`, or the first error among them. `role` names their site.
+Result<SiteReplies> require_all_answers(SiteReplies replies, std::string_view role);
+
 // Returns the replies of `site`, which is a client of `procedure`, once all its processes answer.
 Result<SiteReplies> query_all_processes(const SiteProcedure& procedure, SiteClient& site);
 

@@ -42,13 +42,21 @@ PromotionRequest make_operator_request(const SiteProcedure& procedure, const Sit
           }};
 }
 
-// Returns the replies of the primary, unless it is known to have dropped `standby`.
+// Returns the replies of the primary, unless it is known to have dropped `standby`. It omits the
+// processes of a site that has been initialized again.
 Result<SiteReplies> query_primary(SiteClient& primary, const StandbyDescription& standby) {
   primary.set_topology(standby.primary_view.topology);
-  SiteReplies replies = primary.query_processes();
+  SiteReplies::ReplyMap own_replies = primary.query_processes().get_all();
+  if (std::erase_if(own_replies, [&](const auto& entry) {
+        const Result<SiteReply>& reply = entry.second;
+        return reply.is_ok() && reply->view &&
+               reply->view->cluster_id != standby.primary_view.cluster_id;
+      }) > 0) {
+    primary.set_topology(standby.primary_view.topology);
+  }
+  SiteReplies replies(std::move(own_replies));
   const View* view = replies.find_view();
-  const bool is_newer = view != nullptr && view->cluster_id == standby.primary_view.cluster_id &&
-                        view->number > standby.primary_view.number;
+  const bool is_newer = view != nullptr && view->number > standby.primary_view.number;
   if ((is_newer ? *view : standby.primary_view).site.pairing != standby.pairing) {
     return Status(ErrorCode::kFailedPrecondition,
                   "the primary does not list this standby, which may lack any amount of its data");
@@ -107,9 +115,28 @@ Status protect_last_commit(const SiteProcedure& procedure) {
                         : "repeat the command, or run `tessdb standby drop` at the primary");
 }
 
+Status check_can_become_standby(const SiteReplies& primary, const StandbyDescription& standby) {
+  const View* view = primary.find_view();
+  if (view == nullptr || view->cluster_id != standby.primary_view.cluster_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the primary's processes do not belong to cluster {:016x}, which the standby "
+                      "follows; if that is lost, run `tessdb standby promote`",
+                      standby.primary_view.cluster_id);
+  }
+  for (const NodeId node : view->topology.list_processes()) {
+    if (view->topology.nodes[node.value].stage != NodeStage::kActive) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "node {} of the primary is retiring; complete or cancel that resize first",
+                        node);
+    }
+  }
+  return {};
+}
+
 Result<View> hand_over_to_standby(const SiteProcedure& procedure, const SiteReplies& replies) {
   TESSDB_RETURN_IF_ERROR(query_primary(procedure.primary, *replies.find_standby()).get_status());
-  TESSDB_RETURN_IF_ERROR(query_all_processes(procedure, procedure.primary).get_status());
+  TESSDB_ASSIGN_OR_RETURN(primary, query_all_processes(procedure, procedure.primary));
+  TESSDB_RETURN_IF_ERROR(check_can_become_standby(primary, *replies.find_standby()));
   TESSDB_RETURN_IF_ERROR(check_promotion(procedure.standby, replies, PromotionKind::kSwitchover));
   if (std::ranges::any_of(replies.list_answers(), [](const SiteReply* answer) {
         return answer->vote && answer->vote->is_frozen();

@@ -3,7 +3,6 @@
 Its retiring nodes wait for a subscription, whose position no longer advances at the fenced site.
 --control completes the resize first.
 """
-# Known issue: expected to fail.
 
 import time
 

@@ -4,7 +4,6 @@ The check that a new standby is empty connects through network.other_site_addres
 the other cluster in about half of the attempts. Both sites have the same users file.
 --control omits that setting.
 """
-# Known issue: expected to fail.
 
 import shutil
 

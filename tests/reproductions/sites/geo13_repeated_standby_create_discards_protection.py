@@ -3,7 +3,6 @@
 The standby is a former primary that has retired a group. The command assigns its partitions anew,
 so a loss of the primary at that time leaves nothing to promote. --control retires no group.
 """
-# Known issue: expected to fail.
 
 import time
 
