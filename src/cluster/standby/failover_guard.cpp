@@ -65,14 +65,14 @@ std::optional<SiteView> FailoverGuard::poll(const View& view, const Facts& facts
                             find_observer(site)->second.confirmed_term == site.failover_term;
   obstacle_ = is_confirmed || !fault.empty() ? fault : "it is about to resume";
 
-  const bool is_released = site.is_armed() && released_term_ >= site.failover_term;
-  if (!is_released && (!facts.may_decide || now - fault_time_ < kArmingDelay)) {
+  const bool ends_term = is_released(site);
+  if (!ends_term && (!facts.may_decide || now - fault_time_ < kArmingDelay)) {
     return std::nullopt;
   }
   SiteView next = site;
-  next.failover_term = is_released ? FailoverTerm{} : view.number;
-  next.observer = is_released ? Incarnation{} : find_observer(site)->first;
-  next.released_term = is_released ? site.failover_term : site.released_term;
+  next.failover_term = ends_term ? FailoverTerm{} : view.number;
+  next.observer = ends_term ? Incarnation{} : find_observer(site)->first;
+  next.released_term = ends_term ? site.failover_term : site.released_term;
   return next;
 }
 

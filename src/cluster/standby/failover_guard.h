@@ -30,6 +30,9 @@ class FailoverGuard {
   // Returns the SiteView that should replace that of `view`, if there is one.
   std::optional<SiteView> poll(const View& view, const Facts& facts, TimePoint now);
 
+  [[nodiscard]] bool is_released(const SiteView& site) const {
+    return site.is_armed() && released_term_ >= site.failover_term;
+  }
   [[nodiscard]] TimePoint get_lease_deadline() const { return lease_deadline_; }
   [[nodiscard]] bool is_lease_ending(TimePoint now) const {
     return lease_deadline_ < now + kSiteLeaseDuration / 2;

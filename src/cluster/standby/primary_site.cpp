@@ -151,13 +151,14 @@ void PrimarySite::record_epochs(Epoch announced_epoch, Epoch durable_epoch, Time
   epoch_starts_.record_epochs(announced_epoch, durable_epoch, is_awaited, now);
 }
 
-// The standby also becomes stale when this site loses its quorum. A release would then prevent the
-// failover that ends the outage.
+// The standby also becomes stale when this site loses its quorum or its processes exit. A release
+// would then prevent the failover that ends the outage.
 void PrimarySite::poll_guard(TimePoint now) {
   const View& view = membership_.get_view().value();
   const bool can_change = !is_fenced();
   const bool may_decide =
       can_change && view.leader == context_.self.node &&
+      !membership_.get_admin_requests().is_terminating &&
       membership_.has_quorum(now + context_.config.membership.get_quorum_timeout() -
                              3 * kControlHeartbeatInterval);
   if (const std::optional<SiteView> next = guard_.poll(view, {find_lag(now), may_decide}, now);

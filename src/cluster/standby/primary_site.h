@@ -50,8 +50,10 @@ class PrimarySite {
   [[nodiscard]] TimePoint get_max_failover_lease_deadline(TimePoint now) const;
   [[nodiscard]] bool can_confirm_term(TimePoint now) const;
   void record_epochs(Epoch announced_epoch, Epoch durable_epoch, TimePoint now);
+  // A release rules the failover out before a view, which needs disks, has ended the term.
   [[nodiscard]] bool needs_failover_lease() const {
-    return get_site().is_armed() && context_.self.node != kArbitratorId;
+    return get_site().is_armed() && !guard_.is_released(get_site()) &&
+           context_.self.node != kArbitratorId;
   }
   void poll_guard(TimePoint now);
   void spread_release_request();

@@ -36,8 +36,13 @@ Result<Epoch> choose_promotion_epoch(const StandbyDescription& standby, Epoch wa
     return make_error(ErrorCode::kFailedPrecondition,
                       "the standby has not protected an epoch yet; start the primary{}", remedy);
   }
+  // The caller repeats the attempt while a node may still be starting.
+  const bool has_absent_node = std::ranges::any_of(groups, [&](GroupId group) {
+    return std::ranges::any_of(standby.topology.list_members(group),
+                               [&](NodeId node) { return !disks.contains(node); });
+  });
   return make_error(
-      ErrorCode::kFailedPrecondition,
+      has_absent_node ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
       "no running node of the standby's group {} restores epoch {}; start its other nodes{}",
       fmt::join(groups, ", "), watermark, remedy);
 }
@@ -97,7 +102,7 @@ Result<View> plan_promotion(const SiteReplies& replies, PromotionKind kind) {
   }
   View view = make_promoted_view(*standby, epoch, processes, kind == PromotionKind::kSwitchover);
   if (is_arbitrator_witness(view) && voters.front()->process.node != kArbitratorId) {
-    return make_error(ErrorCode::kFailedPrecondition,
+    return make_error(ErrorCode::kUnavailable,
                       "each group of the standby has a node that does not restore epoch {}, so "
                       "commits need its arbitrator; start it, with an empty disk if necessary",
                       epoch);

@@ -2,7 +2,6 @@
 
 They start 3 s after the command; the manual promises a wait of 30 s. --control starts them before.
 """
-# Known issue: expected to fail.
 
 import concurrent.futures
 import time

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/node/controller.h"
 #include "testing/sim/site_pair.h"
 
 namespace tessdb::sim {
@@ -107,6 +108,22 @@ TEST_F(FailoverTest, EachSiteTakesOverFromTheOther) {
     EXPECT_EQ(sites_.get_primary_site(), 1 - site);
     EXPECT_FAILOVER_OK(sites_.repair_sites());
   }
+}
+
+TEST_F(FailoverTest, OrderlyExitOfAllProcessesCountsAsTheLossOfTheSite) {
+  simulation_.set_exit_handler([](NodeId, const Status&) {});
+  for (const NodeId host : sites_.list_hosts(0)) {
+    const Endpoint control = get_control_endpoint(host);
+    simulation_.inject_message(control, control, make_exit_request(/*is_repeated=*/false));
+  }
+  EXPECT_LT(expect_failover_within(10s), 1s);
+}
+
+TEST_F(FailoverTest, ReleaseNeedsNoDiskOfThePrimary) {
+  for (const NodeId host : sites_.list_hosts(0)) {
+    simulation_.get_disk(host).get_conditions().stalled_until = simulation_.get_time() + 4s;
+  }
+  expect_no_interruption();
 }
 
 TEST_F(FailoverTest, PrimaryThatIsCutOffWithAClientStopsBeforeTheStandbyStarts) {

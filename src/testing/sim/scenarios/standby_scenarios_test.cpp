@@ -236,6 +236,20 @@ TEST_F(StandbyTest, PromotionWaitsForADiskWithTheProtectedEpoch) {
   ASSERT_SITE_OK(sites_->finish());
 }
 
+TEST_F(StandbyTest, PromotionWaitsForAGroupThatStartsLate) {
+  SitePairOptions options = make_site_options(1);
+  options.shapes[1] = {2, 2, 1, 1};
+  ASSERT_NO_FATAL_FAILURE(start_sites(options));
+  sites_->cut_power(0);
+  for (const NodeId host : {get_standby_host(1), get_standby_host(2)}) {
+    get_simulation().cut_power(host);
+    get_simulation().get_scheduler().schedule_after(12s,
+                                                    [=, this] { sites_->start_process(host); });
+  }
+  ASSERT_SITE_OK(sites_->promote_standby().get_status());
+  ASSERT_SITE_OK(sites_->finish());
+}
+
 TEST_F(StandbyTest, PromotionSurvivesAPowerLossBeforeItsViewIsInstalled) {
   ASSERT_NO_FATAL_FAILURE(start_sites());
   sites_->cut_power(0);
