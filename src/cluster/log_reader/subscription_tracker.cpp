@@ -17,9 +17,21 @@ bool SubscriptionTracker::handle_message(const Message& message) {
   });
 }
 
-void SubscriptionTracker::poll(const View* view, Epoch announced_epoch, Epoch stable_epoch) {
-  for (; !unstable_summaries_.empty() &&
-         (view == nullptr || unstable_summaries_.front().epoch <= stable_epoch);
+bool SubscriptionTracker::is_repetition(const SubscriptionSummary& summary) const {
+  SubscriptionSummary repetition = summary_;
+  repetition.epoch.number = summary.epoch.number;
+  repetition.lsn = summary.lsn;
+  return summary == repetition;
+}
+
+void SubscriptionTracker::poll(const View* view, Epoch announced_epoch, Epoch durable_epoch,
+                               Epoch stable_epoch) {
+  // A repetition releases no log, so an absent standby does not delay a retirement.
+  const auto is_acceptable = [&](const SubscriptionSummary& summary) {
+    return view == nullptr ||
+           summary.epoch <= (is_repetition(summary) ? durable_epoch : stable_epoch);
+  };
+  for (; !unstable_summaries_.empty() && is_acceptable(unstable_summaries_.front());
        unstable_summaries_.pop_front()) {
     const SubscriptionSummary& summary = unstable_summaries_.front();
     if (view == nullptr || !is_epoch_lost(view->restart_epochs, summary.epoch)) {
@@ -34,17 +46,21 @@ void SubscriptionTracker::poll(const View* view, Epoch announced_epoch, Epoch st
 }
 
 void SubscriptionTracker::track_terms(const View& view, Epoch announced_epoch) {
-  const Term term = view.get_group(context_.self.node).term;
-  // A process that has just started does not know the current epoch yet.
-  const bool knows_epoch = summary_.epoch.generation >= view.get_generation();
-  if (knows_epoch && term > (term_starts_.empty() ? released_term_ : term_starts_.back().first)) {
+  const bool has_retiring_node =
+      std::ranges::count(view.topology.nodes, NodeStage::kRetiring, &NodePlacement::stage) > 0;
+  has_periodic_summaries_ = has_retiring_node && view.active_version >= kVersion6;
+  // Another node may have missed announcements, and a process that has just started has none.
+  const bool knows_epoch = announced_epoch.generation == view.get_generation() &&
+                           (view.leader == context_.self.node || !has_periodic_summaries_);
+  if (has_retiring_node && knows_epoch &&
+      view.number > (term_starts_.empty() ? released_term_ : term_starts_.back().first)) {
     if (term_starts_.size() == kMaxTrackedCount) {
       term_starts_.pop_back();
     }
-    term_starts_.emplace_back(term, announced_epoch);
+    term_starts_.emplace_back(view.number, announced_epoch);
   }
-  for (; !term_starts_.empty() &&
-         (!summary_.retained_epoch || *summary_.retained_epoch >= term_starts_.front().second);
+  const Epoch first_needed_epoch = summary_.retained_epoch.value_or(summary_.epoch);
+  for (; !term_starts_.empty() && first_needed_epoch >= term_starts_.front().second;
        term_starts_.pop_front()) {
     released_term_ = term_starts_.front().first;
   }

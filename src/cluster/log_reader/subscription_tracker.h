@@ -19,23 +19,28 @@ class SubscriptionTracker {
   void merge_summary(const SubscriptionSummary& summary) { summary_.merge(summary); }
   // Accepts the workers' summaries up to `stable_epoch`, which no recovery or promotion loses.
   // Without a view, the process is a standby, whose workers pass on the primary's summaries.
-  void poll(const View* view, Epoch announced_epoch, Epoch stable_epoch);
+  void poll(const View* view, Epoch announced_epoch, Epoch durable_epoch, Epoch stable_epoch);
 
   [[nodiscard]] const SubscriptionSummary& get_summary() const { return summary_; }
   // See NodeReport::subscription_term.
   [[nodiscard]] std::optional<Term> get_released_term() const {
-    return summary_.retained_epoch ? std::optional(released_term_) : std::nullopt;
+    return summary_.retained_epoch || has_periodic_summaries_ ? std::optional(released_term_)
+                                                              : std::nullopt;
   }
 
  private:
+  // Returns true if `summary` differs from the accepted one only in its epoch and LSN.
+  [[nodiscard]] bool is_repetition(const SubscriptionSummary& summary) const;
   void track_terms(const View& view, Epoch announced_epoch);
 
   ActorContext context_;
   SubscriptionSummary summary_;
   std::deque<SubscriptionSummary> unstable_summaries_;
-  // The terms of the node's group after `released_term_`, with the epochs at their starts.
+  // The views after `released_term_` in which a node retires, with the epochs at their starts.
   std::deque<std::pair<Term, Epoch>> term_starts_;
   Term released_term_;
+  // A node retires, and every epoch has a summary, so the lack of subscriptions has a proof too.
+  bool has_periodic_summaries_ = false;
 
   Metric& count_gauge_ =
       context_.metrics.get_gauge("subscriptions", "Subscriptions of the cluster");

@@ -94,7 +94,9 @@ struct NodeReport {
   std::optional<SiteChange> site_change;
   WitnessSpace witness_space;
   bool has_slow_link = false;  // By its own SlowLinkDetector.
-  // Present with subscriptions: all have read the log up to the start of this term of the group.
+  // All subscriptions have read the log up to the start of this view. It advances only while a
+  // node retires, and from kVersion6 on only at the leader. Before that version, it is present
+  // only with subscriptions.
   std::optional<Term> subscription_term;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;

@@ -154,20 +154,39 @@ class PlacementPlanner {
     }
   }
 
-  // A new group has no partition, so its nodes need nothing but the view.
+  // Returns the nodes with which the vacant group `id` can start: all active ones, or else the
+  // retiring ones whose log is needed, because only a live node answers a consumer.
+  [[nodiscard]] std::vector<NodeId> list_starting_nodes(GroupId id) const {
+    const auto is_ready = [&](NodeId node) {
+      const NodeReport* report = find_current_report(node);
+      return report != nullptr && !report->has_bad_disk && !report->is_draining &&
+             peer_reports_.is_known_to_every_recovery(node);
+    };
+    std::vector<NodeId> nodes = topology_.list_active_members(id);
+    if (nodes.empty() || !std::ranges::all_of(nodes, is_ready)) {
+      nodes = topology_.list_members(id);
+      std::erase_if(nodes, [&](NodeId node) {
+        return topology_.nodes[node.value].stage != NodeStage::kRetiring || !is_ready(node) ||
+               !holds_subscription_log(node) || !builder_.is_admissible(get_process(node));
+      });
+    }
+    return nodes;
+  }
+
+  [[nodiscard]] Member get_process(NodeId node) const {
+    return {node, peer_reports_.get_node(node).incarnation};
+  }
+
+  // A vacant group has no partition, so its nodes need nothing but the view.
   void start_new_groups() {
     for (const GroupId id : topology_.list_groups()) {
-      const std::vector<NodeId> nodes = topology_.list_active_members(id);
-      const auto is_ready = [&](NodeId node) {
-        const NodeReport* report = find_current_report(node);
-        return report != nullptr && !report->has_bad_disk && !report->is_draining &&
-               peer_reports_.is_known_to_every_recovery(node);
-      };
-      if (!view_.is_vacant(id) || nodes.empty() || !std::ranges::all_of(nodes, is_ready)) {
+      const std::vector<NodeId> nodes =
+          view_.is_vacant(id) ? list_starting_nodes(id) : std::vector<NodeId>();
+      if (nodes.empty()) {
         continue;
       }
       for (const NodeId node : nodes) {
-        const Member member{node, peer_reports_.get_node(node).incarnation};
+        const Member member = get_process(node);
         next_.groups[id.value].live.push_back(member);
         next_.live_since[node.value] = next_.number;
         builder_.mark_connected(member);
@@ -183,12 +202,17 @@ class PlacementPlanner {
     });
   }
 
-  // The nodes that have copied its partitions lack the earlier log.
+  // The nodes that have copied its partitions lack the earlier log. `node` may be absent or have
+  // just started, so the proof comes from the leader. One of 0.5.0 only tells whether there are
+  // subscriptions.
   [[nodiscard]] bool holds_subscription_log(NodeId node) const {
-    const Member* member = find_member(view_.get_group(node).live, node);
-    const NodeReport* report = member != nullptr ? peer_reports_.find_report(*member) : nullptr;
-    return report != nullptr && report->subscription_term &&
-           *report->subscription_term < view_.get_group(node).term;
+    const NodeReport* leader_report = find_current_report(view_.leader);
+    const bool has_leader_proof = view_.active_version >= kVersion6;
+    if (!has_leader_proof && leader_report != nullptr && !leader_report->subscription_term) {
+      return false;
+    }
+    const NodeReport* report = has_leader_proof ? leader_report : find_current_report(node);
+    return report == nullptr || report->subscription_term < view_.get_group(node).term;
   }
 
   // Returns true if the group of a retiring node keeps P1 and P2 without it.

@@ -70,6 +70,19 @@ TEST_F(RetirementTest, GroupWithoutPartitionsGivesUpItsLastLiveNode) {
   EXPECT_TRUE(get_view().groups[kGroup.value].witnesses.empty());
 }
 
+TEST_F(RetirementTest, AbsentNodeRetiresOnlyWithTheProofOfTheLeader) {
+  move_all_partitions_away();
+  install_view(next_view_);
+  set_answering(3, false);
+  for (const std::optional<Term> term : {std::optional<Term>(), std::optional(Term{})}) {
+    get_report(1).subscription_term = term;
+    EXPECT_EQ(change_view(), "unchanged");
+  }
+  get_report(1).subscription_term = get_view().number;
+  change_view();
+  EXPECT_TRUE(is_removed());
+}
+
 TEST(ConcurrentRetirementTest, RemovesNodesThatAreSwitchableAtDifferentTimes) {
   TestPeerReports peer_reports(1, 4);
   View view = peer_reports.get_view();

@@ -135,7 +135,8 @@ class TestPeerReports {
     return {.view = view_.number,
             .is_voter = true,
             .has_complete_memory = true,
-            .has_complete_disk = true};
+            .has_complete_disk = true,
+            .subscription_term = view_.number};
   }
 
   View view_;

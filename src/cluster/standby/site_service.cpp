@@ -223,7 +223,7 @@ void SiteService::retain_log() {
   const View* view = has_view() ? &*membership_.get_view() : nullptr;
   const Epoch announced = durability_->get_epochs().announced;
   subscriptions_.merge_summary(durability_->merge_subscriptions({}));
-  subscriptions_.poll(view, announced, get_stable_epoch());
+  subscriptions_.poll(view, announced, get_durable_epoch(), get_stable_epoch());
   membership_.get_admin_requests().subscription_term = subscriptions_.get_released_term();
   RetainLog retention;
   if (view != nullptr) {

@@ -3,7 +3,6 @@
 The archive runs with --once. Between two runs, a group is retired, and its nodes wait for the
 archive. The cluster is then stopped with `cluster stop`, and started. Control: it is not stopped.
 """
-# Known issue: expected to fail.
 
 import json
 import time

@@ -2,7 +2,6 @@
 
 --control omits the pause.
 """
-# Known issue: expected to fail.
 
 import signal
 import time

@@ -45,13 +45,18 @@ SubscriptionReporter::~SubscriptionReporter() {
 }
 
 void SubscriptionReporter::report_changes() {
-  const Table* table = has_rows_ ? find_subscription_table(primary_.state.get_catalog()) : nullptr;
-  if (table == nullptr) {
+  if (!has_rows_) {
     return;
   }
-  const TableStore& rows = *primary_.state.get_store().find_table(table->id);
-  if (std::exchange(reported_version_, rows.get_last_write_version()) !=
-      rows.get_last_write_version()) {
+  const Table* table = find_subscription_table(primary_.state.get_catalog());
+  const TableStore* rows =
+      table != nullptr ? primary_.state.get_store().find_table(table->id) : nullptr;
+  const std::optional<RowVersion> version =
+      rows != nullptr ? std::optional(rows->get_last_write_version()) : std::nullopt;
+  if (std::exchange(reported_version_, version) != version ||
+      (reported_epoch_ != primary_.state.get_epoch() &&
+       std::ranges::count(primary_.environment.topology.nodes, NodeStage::kRetiring,
+                          &NodePlacement::stage) > 0)) {
     send_summary(rows);
   }
   const std::optional<Timestamp> now = primary_.environment.get_cluster_time();
@@ -60,13 +65,16 @@ void SubscriptionReporter::report_changes() {
                      : 0);
 }
 
-void SubscriptionReporter::send_summary(const TableStore& rows) {
+void SubscriptionReporter::send_summary(const TableStore* rows) {
   oldest_time_.reset();
+  reported_epoch_ = primary_.state.get_epoch();
   SubscriptionSummary summary{primary_.state.get_epoch(), primary_.state.get_last_position().lsn};
-  rows.visit_range({}, [&](const Row& row) {
-    add_subscription_row(rows.get_table().layout, row, summary, oldest_time_);
-    return true;
-  });
+  if (rows != nullptr) {
+    rows->visit_range({}, [&](const Row& row) {
+      add_subscription_row(rows->get_table().layout, row, summary, oldest_time_);
+      return true;
+    });
+  }
   // The rows may have changes that are not committed yet.
   primary_.replies.queue_direct_message(
       get_control_endpoint(primary_.environment.context.self.node), summary);

@@ -34,6 +34,24 @@ class SubscriptionScenarioTest : public ScenarioTest {
     poll_until("retained log", [&] { return get_gauge(kA, "retained_log_bytes") > 0; });
   }
 
+  void start_retirement() {
+    start_stalled_consumer();
+    add_group();
+    wait_until("the new group", [&] { return cluster_->get_topology().group_count == 3; });
+    wait_until_healthy();
+    retire_group({0});
+    wait_until("the moves", [&] { return cluster_->get_topology().list_partitions({0}).empty(); });
+  }
+
+  void expect_retirement_after_read() {
+    run_for(3s);
+    EXPECT_FALSE(cluster_->is_retired(kA) || cluster_->is_retired(kB));
+    consumer_->set_stalled(false);
+    wait_until(
+        "the retirement", [&] { return cluster_->is_retired(kA) && cluster_->is_retired(kB); },
+        60s);
+  }
+
   // Reading the metrics after each event would be slow.
   void poll_until(const std::string& description, const std::function<bool()>& condition) {
     for (int attempt = 0; !condition(); ++attempt) {
@@ -91,17 +109,51 @@ TEST_P(SubscriptionScenarioTest, LogSurvivesACopyOfEachReplica) {
 }
 
 TEST_P(SubscriptionScenarioTest, GroupRetiresOnlyAfterItsLogWasRead) {
-  start_stalled_consumer();
-  add_group();
-  wait_until("the new group", [&] { return cluster_->get_topology().group_count == 3; });
-  wait_until_healthy();
-  retire_group({0});
-  wait_until("the moves", [&] { return cluster_->get_topology().list_partitions({0}).empty(); });
+  start_retirement();
+  expect_retirement_after_read();
+}
+
+TEST_P(SubscriptionScenarioTest, RetiringGroupKeepsItsLogThroughAPause) {
+  start_retirement();
+  pause_nodes({kA, kB}, 3s);
   run_for(3s);
-  EXPECT_FALSE(cluster_->is_retired(kA) || cluster_->is_retired(kB));
+  expect_retirement_after_read();
+}
+
+TEST_P(SubscriptionScenarioTest, RetiringGroupKeepsItsLogThroughAPowerLoss) {
+  start_retirement();
+  cut_power(cluster_->list_processes());
+  start_nodes(cluster_->list_processes());
+  expect_retirement_after_read();
+}
+
+TEST_P(SubscriptionScenarioTest, OneNodeOfARetiringGroupReturnsWithItsLog) {
+  start_retirement();
+  crash_nodes({kA, kB});
+  run_for(2s);
+  start_nodes({kB});
+  expect_retirement_after_read();
+}
+
+TEST_P(SubscriptionScenarioTest, RetiringNodeKeepsItsLogThroughARestartBesideANewDisk) {
+  start_retirement();
+  restart_with_empty_disk(kB);
+  run_for(1s);
+  cluster_->get_operator().send_exit_signal(kA);
+  run_for(4s);
+  start_nodes({kA});
+  expect_retirement_after_read();
+}
+
+TEST_P(SubscriptionScenarioTest, StoppedNodeRetiresOnceItsPeerHasSuppliedTheLog) {
+  start_stalled_consumer();
+  cut_power({kA});
+  change_nodes({0}, 1, {kA});
+  run_for(5s);
+  EXPECT_TRUE(cluster_->get_topology().is_member(kA));
   consumer_->set_stalled(false);
   wait_until(
-      "the retirement", [&] { return cluster_->is_retired(kA) && cluster_->is_retired(kB); }, 60s);
+      "the retirement", [&] { return cluster_->is_retired(kA); }, 60s);
 }
 
 TEST_P(SubscriptionScenarioTest, OneReplacedDiskLosesNothing) {
