@@ -75,12 +75,44 @@ bool leaves_outdated_replicas(const View& view, const GroupView& group,
          group.live.size() < view.topology.list_peers(group.live.front().node).size() + 1;
 }
 
+// Returns one line, with a leading line break, for each sealed group of `nodes`.
+std::string describe_sealed_groups(const View& view, const std::vector<NodeId>& nodes) {
+  std::set<GroupId> groups;
+  for (const NodeId node : nodes) {
+    if (is_in_sealed_group(view, node)) {
+      groups.insert(view.topology.get_group(node));
+    }
+  }
+  std::string text;
+  for (const GroupId group : groups) {
+    text += fmt::format(
+        "\nGroup {} is offline, and only the disks of its nodes have its rows. Do not erase them.",
+        group);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string describe_processes(const std::vector<NodeId>& nodes) {
   std::vector<std::string> names(nodes.size());
   std::ranges::transform(nodes, names.begin(), get_process_name);
   return fmt::format("{}", fmt::join(names, ", "));
+}
+
+Blocker omit_sealed_nodes(const View& view, Blocker blocker) {
+  const auto is_live = [&](NodeId node) {
+    return node != kArbitratorId && find_member(view.get_group(node).live, node) != nullptr;
+  };
+  const auto is_sealed = [&](NodeId node) { return is_in_sealed_group(view, node); };
+  std::vector<NodeId> sealed_nodes;
+  std::ranges::copy_if(blocker.awaited_nodes, std::back_inserter(sealed_nodes), is_sealed);
+  if (!sealed_nodes.empty() && std::ranges::any_of(blocker.awaited_nodes, is_live)) {
+    std::erase_if(blocker.awaited_nodes, is_sealed);
+    blocker.reason += fmt::format("; without a declaration, it also needs the offline {}",
+                                  describe_processes(sealed_nodes));
+  }
+  return blocker;
 }
 
 Blocker describe_missing_quorum(const PeerReportSet& peer_reports) {
@@ -104,16 +136,16 @@ Blocker describe_missing_quorum(const PeerReportSet& peer_reports) {
   };
   // If every voter runs, only an absent process can know a later view: see is_recovery_quorum. The
   // disk of the only live node may be an old copy, so its recovery waits for the absent disks too.
+  const std::vector<Member> live_nodes = list_live_nodes(peer_reports.get_view());
   if (std::ranges::all_of(blocker.awaited_nodes, is_running) ||
-      (is_single_node_cluster(peer_reports.get_view()) &&
-       has_restarted(list_live_nodes(peer_reports.get_view()).front()))) {
+      (live_nodes.size() == 1 && has_restarted(live_nodes.front()))) {
     for (const NodeId node : peer_reports.get_view().topology.list_members()) {
       if (!is_running(node) && std::ranges::count(blocker.awaited_nodes, node) == 0) {
         blocker.awaited_nodes.push_back(node);
       }
     }
   }
-  return blocker;
+  return omit_sealed_nodes(peer_reports.get_view(), std::move(blocker));
 }
 
 Blocker describe_unsynced_votes(const PeerReportSet& peer_reports) {
@@ -178,6 +210,29 @@ Blocker describe_unavailable_groups(const PeerReportSet& peer_reports) {
   return describe_silent_witnesses(peer_reports);
 }
 
+Blocker describe_pending_takeovers(const PeerReportSet& peer_reports) {
+  const View& view = peer_reports.get_view();
+  const auto can_continue = [&](Member member) {
+    return peer_reports.find_report(member) != nullptr || peer_reports.awaits_successor(member);
+  };
+  Blocker blocker;
+  std::vector<GroupId> groups;
+  for (const GroupId id : view.topology.list_groups()) {
+    const GroupView& group = view.groups[id.value];
+    if (is_quorum_group(group) && std::ranges::none_of(group.live, can_continue)) {
+      groups.push_back(id);
+      std::ranges::copy(peer_reports.list_possible_survivors(id),
+                        std::back_inserter(blocker.awaited_nodes));
+    }
+  }
+  if (!groups.empty()) {
+    blocker.reason = fmt::format(
+        "no replica of group {} has restored its disk and fetched the witnesses' log yet",
+        fmt::join(groups, ", "));
+  }
+  return blocker;
+}
+
 std::string describe_return(const View& view, NodeId node, const NodeReport& report) {
   const WorkerReport& replication = report.replication;
   const PartitionId holder = view.get_group(node).seal.value().partitions.front().holder;
@@ -210,12 +265,10 @@ std::vector<NodeId> list_nodes_to_declare(const NodeStatus& status,
     if (is_awaited && listed != nullptr && contains_member(running_processes, *listed)) {
       return {};
     }
-    // The disks of a sealed group have the only copy of its rows, so they must not be given up.
-    if (node != kArbitratorId && status.view->get_group(node).is_sealed()) {
-      continue;
-    }
-    // The next step of the recovery would wait for another listed node that does not answer.
-    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr)) {
+    // The next step of the recovery would wait for another listed node that does not answer, unless
+    // its group is sealed.
+    if (is_awaited || (listed != nullptr && find_member(running_processes, node) == nullptr &&
+                       !is_in_sealed_group(*status.view, node))) {
       nodes.push_back(node);
     }
   }
@@ -246,8 +299,8 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
                            [&](NodeId node) { return find_member(view, node) != nullptr; })) {
     return fmt::format(
         "The cluster recovers without the watermark of {}, and loses the commits above the last "
-        "durable epoch that a remaining disk knows.",
-        describe_processes(nodes));
+        "durable epoch that a remaining disk knows.{}",
+        describe_processes(nodes), describe_sealed_groups(view, nodes));
   }
   std::string text = fmt::format(
       "The votes of {} no longer count.\n"
@@ -261,13 +314,9 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
     const auto declared_count = std::ranges::count_if(
         replicas, [&](Member member) { return contains_member(declared, member); });
     if (view.groups[index].is_sealed()) {
-      if (declared_count > 0) {
-        text += fmt::format(
-            "\nGroup {} is offline, and only the disks of its nodes have its rows. Do not erase "
-            "them.",
-            index);
-      }
-    } else if (leaves_outdated_replicas(view, view.groups[index], declared)) {
+      continue;
+    }
+    if (leaves_outdated_replicas(view, view.groups[index], declared)) {
       text += fmt::format(
           "\nGroup {} loses its live replicas. Another replica takes over if a witness still has "
           "the log. Otherwise all groups recover the latest epoch that the remaining disks "
@@ -295,7 +344,7 @@ std::string describe_declaration(const View& view, const std::vector<Member>& de
           index);
     }
   }
-  return text;
+  return text + describe_sealed_groups(view, nodes);
 }
 
 }  // namespace tessdb

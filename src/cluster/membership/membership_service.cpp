@@ -389,9 +389,16 @@ void MembershipService::update_replica(TimePoint now) {
   const bool has_arbitrator_log =
       view.get_group(context_.self.node).is_witnessed_by_arbitrator() &&
       peers_.get_peer(kArbitratorId).incarnation == view.arbitrator.incarnation;
-  replica_->install_view(
-      view, has_log_source && (has_quorum(now) || has_arbitrator_log) && !replica_->is_fencing(),
-      now);
+  // With only a recovery quorum, the next view may need the promotion of this node.
+  const bool has_proposer =
+      std::ranges::any_of(peers_.get_peers(), [&](const PeerTable::Peer& peer) {
+        return peer.report.is_proposer && peer.report.view == view.number;
+      });
+  replica_->install_view(view,
+                         has_log_source &&
+                             (has_quorum(now) || has_arbitrator_log || has_proposer) &&
+                             !replica_->is_fencing(),
+                         now);
   if (is_successor(view, context_.self.node, peers_.get_self().report)) {
     replica_->start_inherited_restore(view);
   }
@@ -516,13 +523,24 @@ const Blocker* MembershipService::find_blocker(TimePoint now) const {
     return &own.blocker;
   }
   for (const PeerTable::Peer& peer : peers_.get_peers()) {
-    if (!serving_.is_serving && !peer.report.blocker.reason.empty() &&
-        peer.report.view == own.view &&
-        peer.reported_at >= now - context_.config.membership.control_timeout) {
+    if (!serving_.is_serving && has_current_blocker(peer, now)) {
       return &peer.report.blocker;
     }
   }
   return nullptr;
+}
+
+bool MembershipService::has_current_blocker(const PeerTable::Peer& peer, TimePoint now) const {
+  const PeerTable::Peer& self = peers_.get_self();
+  return !peer.report.blocker.reason.empty() && peer.report.view == self.report.view &&
+         (&peer == &self || peer.reported_at >= now - context_.config.membership.control_timeout);
+}
+
+bool MembershipService::is_awaited(NodeId node, TimePoint now) const {
+  return std::ranges::any_of(peers_.get_peers(), [&](const PeerTable::Peer& peer) {
+    return has_current_blocker(peer, now) &&
+           std::ranges::count(peer.report.blocker.awaited_nodes, node) > 0;
+  });
 }
 
 StopPhase MembershipService::get_stop_phase() const {

@@ -57,6 +57,8 @@ class MembershipService final : public Actor {
   [[nodiscard]] const PeerTable& get_peers() const { return peers_; }
   [[nodiscard]] NodeState get_state() const;
   [[nodiscard]] NodeStatus get_status(TimePoint now) const;
+  // Returns true if the blocker of any process names `node`, also while this process serves.
+  [[nodiscard]] bool is_awaited(NodeId node, TimePoint now) const;
   // See Acceptor.
   void stop_voting() { acceptor_.stop_voting(); }
   void record_exit(ExitRecord record) { acceptor_.record_exit(std::move(record)); }
@@ -86,6 +88,7 @@ class MembershipService final : public Actor {
   void update_serving(TimePoint now);
   [[nodiscard]] std::string_view find_refusal_reason(TimePoint now) const;
   [[nodiscard]] const Blocker* find_blocker(TimePoint now) const;
+  [[nodiscard]] bool has_current_blocker(const PeerTable::Peer& peer, TimePoint now) const;
   [[nodiscard]] StopPhase get_stop_phase() const;
 
   ActorContext context_;

@@ -54,9 +54,7 @@ std::vector<Member> list_voters(const View& view) {
 
 std::vector<Member> list_unsealed_voters(const View& view) {
   std::vector<Member> voters = list_voters(view);
-  std::erase_if(voters, [&](Member voter) {
-    return voter.node != kArbitratorId && view.get_group(voter.node).is_sealed();
-  });
+  std::erase_if(voters, [&](Member voter) { return is_in_sealed_group(view, voter.node); });
   return voters;
 }
 

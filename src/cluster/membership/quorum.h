@@ -68,6 +68,11 @@ auto get_quorum_value(const View& view, Function get_value) {
 // Returns the arbitrator, the live nodes and the absent voters. Every witness is one of them.
 std::vector<Member> list_voters(const View& view);
 
+// Returns false for the arbitrator.
+inline bool is_in_sealed_group(const View& view, NodeId node) {
+  return node != kArbitratorId && view.get_group(node).is_sealed();
+}
+
 // Returns the voters outside sealed groups. Every quorum has a subset of these that is a quorum of
 // the view without the others, so a declaration need not name a node of a sealed group.
 std::vector<Member> list_unsealed_voters(const View& view);

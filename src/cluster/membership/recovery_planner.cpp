@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/diagnostics.h"
 #include "cluster/membership/history_planner.h"
 #include "cluster/membership/placement_planner.h"
 #include "cluster/membership/view_planner.h"
@@ -331,8 +332,9 @@ std::variant<Epoch, Blocker> find_restart_epoch(const PeerReportSet& peer_report
     return *kept;
   }
   if (!is_durable_epoch_known(peer_reports, summaries)) {
-    return Blocker{"cluster recovery waits for a disk that knows the last durable epoch",
-                   list_missing_watermarks(view.topology, summaries), /*allows_declaration=*/true};
+    return omit_sealed_nodes(
+        view, {"cluster recovery waits for a disk that knows the last durable epoch",
+               list_missing_watermarks(view.topology, summaries), /*allows_declaration=*/true});
   }
   const Epoch restart_epoch = choose_restart_epoch(view, summaries);
   if (view.is_discarding_epochs) {  // The arbitrator's watermark may be of the other history.
@@ -399,8 +401,9 @@ std::variant<Proposal, Blocker> plan_recovery(const PeerReportSet& peer_reports,
   const View& view = peer_reports.get_view();
   const DiskSummaries summaries = collect_fenced_disks(peer_reports);
   if (!is_generation_fenced(peer_reports, summaries)) {
-    return Blocker{"cluster recovery waits for a node of each group to stop serving",
-                   list_missing_disks(view.topology, summaries), /*allows_declaration=*/true};
+    return omit_sealed_nodes(
+        view, {"cluster recovery waits for a node of each group to stop serving",
+               list_missing_disks(view.topology, summaries), /*allows_declaration=*/true});
   }
   const std::variant<Epoch, Blocker> result = find_restart_epoch(peer_reports, summaries);
   if (const Blocker* blocker = std::get_if<Blocker>(&result)) {

@@ -110,6 +110,7 @@ void ViewChanger::start_instance() {
   attempts_ = {};
   needs_cluster_recovery_ = false;
   blocker_ = {};
+  nodes_awaited_after_declaration_.clear();
 }
 
 void ViewChanger::handle_vote(Member voter, ViewVote vote) {
@@ -151,6 +152,7 @@ std::optional<Proposal> ViewChanger::advance(TimePoint now) {
   update_reachability(peer_reports, now);
   if (!reaches_quorum_) {
     blocker_ = describe_missing_quorum(peer_reports);
+    add_nodes_of_later_steps(peer_reports);
     abandon_round();
     return std::nullopt;
   }
@@ -200,7 +202,11 @@ std::optional<Proposal> ViewChanger::plan_successor(const PeerReportSet& peer_re
   const std::optional<GroupId> lost_group = find_lost_group(peer_reports);
   if (!lost_group && !is_kept_epoch_synced(peer_reports)) {
     blocker_ = describe_unavailable_groups(peer_reports);
-    return plan_view(peer_reports);
+    std::optional<Proposal> plan = plan_view(peer_reports);
+    if (!plan && needs_recovery_round_ && blocker_.reason.empty()) {
+      blocker_ = describe_pending_takeovers(peer_reports);
+    }
+    return plan;
   }
   // The arbitrator may reach both sides of a split, and would make the nodes of both live.
   if (context_.self.node == kArbitratorId) {
@@ -210,9 +216,28 @@ std::optional<Proposal> ViewChanger::plan_successor(const PeerReportSet& peer_re
   std::variant<Proposal, Blocker> plan = plan_recovery(peer_reports, lost_group);
   if (Blocker* blocker = std::get_if<Blocker>(&plan)) {
     blocker_ = std::move(*blocker);
+    add_nodes_of_later_steps(peer_reports);
     return std::nullopt;
   }
   return std::get<Proposal>(std::move(plan));
+}
+
+// A declaration holds only while its command runs. If it has just led to the next blocker, the
+// advice must name the nodes of both, or the same command would fail forever.
+void ViewChanger::add_nodes_of_later_steps(const PeerReportSet& peer_reports) {
+  if (!blocker_.allows_declaration) {
+    return;
+  }
+  std::vector<NodeId>& awaited_nodes = blocker_.awaited_nodes;
+  if (std::ranges::count(peer_reports.get_recovery_evidence().declared_stopped, true) > 0) {
+    nodes_awaited_after_declaration_.insert(awaited_nodes.begin(), awaited_nodes.end());
+  }
+  for (const NodeId node : nodes_awaited_after_declaration_) {
+    if (peer_reports.get_node(node).report == nullptr &&
+        std::ranges::count(awaited_nodes, node) == 0) {
+      awaited_nodes.push_back(node);
+    }
+  }
 }
 
 bool ViewChanger::has_quorum_of_votes(const PeerReportSet& peer_reports) const {

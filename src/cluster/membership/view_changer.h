@@ -1,6 +1,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "cluster/membership/acceptor.h"
 #include "cluster/membership/heartbeat_exchange.h"
@@ -43,6 +44,7 @@ class ViewChanger {
   std::optional<Proposal> advance(TimePoint now);
   void update_reachability(const PeerReportSet& peer_reports, TimePoint now);
   std::optional<Proposal> plan_successor(const PeerReportSet& peer_reports);
+  void add_nodes_of_later_steps(const PeerReportSet& peer_reports);
   [[nodiscard]] bool has_quorum_of_votes(const PeerReportSet& peer_reports) const;
   [[nodiscard]] TimePoint get_start_time(const PeerReportSet& peer_reports) const;
   [[nodiscard]] int get_rank(const PeerReportSet& peer_reports) const;
@@ -64,6 +66,7 @@ class ViewChanger {
   bool needs_recovery_round_ = false;
   bool needs_cluster_recovery_ = false;
   Blocker blocker_;
+  std::set<NodeId> nodes_awaited_after_declaration_;  // In the current view.
   TimePoint outage_start_ = kNever;
   TimePoint settled_at_ = TimePoint::min();
   TimePoint deadline_ = kNever;

@@ -152,6 +152,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
 
   Progress poll(TimePoint now) override {
     end_wait_if_stalled(now);
+    end_wait_if_disks_are_bad(now);
     if (durability_ == nullptr || membership_.get_state() != NodeState::kLive) {
       return wait_until_dispensable(now);
     }
@@ -190,6 +191,41 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
       durable_epoch_time_ = now;
     } else if (now - durable_epoch_time_ >
                2 * (settings_.get_quorum_timeout() + context_.config.durability.epoch_interval)) {
+      timeout_ = {};
+      is_stalled_ = true;
+    }
+  }
+
+  // No view hands a replica or a witness log over to bad disks, however long this process waits.
+  void end_wait_if_disks_are_bad(TimePoint now) {
+    if (!command_.is_forced || !membership_.get_view()) {
+      return;
+    }
+    probe_periodically(now);
+    if (now < start_time_ + kControlHeartbeatInterval) {
+      return;
+    }
+    const View& view = *membership_.get_view();
+    const NodeId self = context_.self.node;
+    const auto has_bad_disk = [&](Member member) {
+      const NodeReport& report = membership_.get_peers().get_peer(member.node).report;
+      return report.has_bad_disk || report.cannot_sync_votes ||
+             report.replication.has_bad_witness_disk;
+    };
+    const auto is_receiver_bad = [&](Member member) {
+      return member.node != self && has_bad_disk(member);
+    };
+    const auto cannot_copy_log = [&](GroupId group) {
+      return std::ranges::any_of(view.groups[group.value].witnesses, is_receiver_bad);
+    };
+    const auto cannot_take_over = [&](Member member) {
+      return member.node == self || has_bad_disk(member);
+    };
+    const std::vector<GroupId> groups = list_witnessed_groups();
+    const bool is_live_replica =
+        durability_ != nullptr && membership_.get_state() == NodeState::kLive;
+    if (is_live_replica ? std::ranges::all_of(view.get_group(self).live, cannot_take_over)
+                        : !groups.empty() && std::ranges::all_of(groups, cannot_copy_log)) {
       timeout_ = {};
     }
   }
@@ -343,7 +379,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   // Once the last commits are durable, they do not depend on the return of this node.
   Progress wait_until_durable(TimePoint now) {
     const bool is_durable = durability_->get_epochs().durable >= *last_epoch_;
-    if (!is_durable && now < start_time_ + settings_.get_quorum_timeout()) {
+    if (!is_durable && !is_stalled_ && now < start_time_ + settings_.get_quorum_timeout()) {
       return std::nullopt;
     }
     return fmt::format("node {} exits without leaving the view; epoch {} is {}", context_.self.node,
@@ -352,6 +388,7 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
 
   Epoch durable_epoch_;
   TimePoint durable_epoch_time_ = start_time_;  // When it last changed.
+  bool is_stalled_ = false;
   std::optional<Epoch> last_live_epoch_;
   TimePoint last_live_time_;
   std::optional<Epoch> last_epoch_;
@@ -498,7 +535,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
         return text;
       }
     }
-    if (has_taken_effect(now)) {
+    if (has_taken_effect(now) && (!may_need_recovery() || has_timed_out(now))) {
       const View& view = *membership_.get_view();
       return view.get_generation() == generation_
                  ? estimate_.value().consequences
@@ -581,8 +618,9 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     first_view_ = view->number;
     generation_ = view->get_generation();
     const NodeStatus status = membership_.get_status(now);
-    const std::vector<NodeId>& awaited_nodes = status.awaited_nodes;
-    const bool is_waiting = !status.is_serving && !awaited_nodes.empty();
+    const auto is_awaited = [&](NodeId node) { return membership_.is_awaited(node, now); };
+    const bool is_waiting = (!status.is_serving && !status.awaited_nodes.empty()) ||
+                            std::ranges::any_of(command_.nodes, is_awaited);
     bool has_relevant_node = false;
     for (const NodeId node : command_.nodes) {
       if (!view->topology.has_process(node)) {
@@ -596,7 +634,7 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
                           describe_processes({node}));
       }
       const Member member = listed != nullptr ? *listed : Member{node};
-      const bool is_relevant = listed != nullptr || std::ranges::count(awaited_nodes, node) > 0;
+      const bool is_relevant = listed != nullptr || is_awaited(node);
       has_relevant_node |= is_relevant;
       if ((is_relevant || is_waiting) && !contains_member(declared_, member)) {
         declared_.push_back(member);
@@ -605,6 +643,14 @@ class Operation<DeclareStoppedCommand> final : public OperationBase<DeclareStopp
     return is_waiting && !has_relevant_node
                ? make_no_effect_error("the cluster does not wait for these nodes", now)
                : Status();
+  }
+
+  // A promotion or a seal can fail. The recovery would then wait for the declared nodes again.
+  [[nodiscard]] bool may_need_recovery() const {
+    return !declared_.empty() &&
+           std::ranges::any_of(membership_.get_view()->groups, [](const GroupView& group) {
+             return group.is_promoting || (group.is_offline() && !group.is_sealed());
+           });
   }
 
   // A view keeps listing a stopped arbitrator until another one runs.

@@ -5,7 +5,6 @@ Nodes 2 and 6 of three groups are down, and nodes 3 and 4 witness for them. Rack
 disk, and node 4 has every commit in memory. The cluster must serve, or `status` must say why it
 waits. Control: the arbitrator keeps running.
 """
-# Known issue: expected to fail.
 
 import time
 

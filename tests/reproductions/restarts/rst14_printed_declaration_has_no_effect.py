@@ -5,7 +5,6 @@ returns. The site loses power, and the arbitrator and nodes 1 and 4 start with i
 group has the node that stopped last. The script runs the printed command, twice at most.
 Control: node 3 starts too.
 """
-# Known issue: expected to fail.
 
 import shlex
 import time
