@@ -8,6 +8,8 @@
   ack set has answered a probe. The rule is in `SplitGuard`, so it holds whichever proposer wins.
 - **Not built:** a planner rule against that suspension. In its first 400 ms, neither the leader nor the arbitrator can tell that
   the leader's side lacks a group. So the wrong side may still win the first view, and then no side commits for about 0.7 s.
+- **In 0.6.0:** the rule of [LIN5](LIN5.md) replaces this fix. The planner rule exists too, because the replies of the proposer's own round do show a missing group: it withholds such a view until it
+  can promote or seal there, for at most 800 ms. `SplitSideScenarioTest.CompleteSideWinsTheFirstViewAlthoughItProposesLater` tests it. The arbitrator reaches both sides, so its own proposal can still favor the wrong one.
 - **Bug of the first fix:** a primary that needs no rounds did not retry its commit when the last answer arrived, and could stall for good. Another fixer (a model) found it with the simulator.
   `ReducedAckSetCommitsAsSoonAsTheOtherAckSetsReply` failed until that was fixed.
 - **Cost:** one round trip in a failover that starts while the arbitrator witnesses. If another whole ack set is silent then, the failover

@@ -10,7 +10,8 @@
   needs a round that began after the request arrived.
 - **Designs that were not built:** the arbitrator as the common process fails if it reaches both sides. The leader alone makes its
   control thread and its links a cause of stalls in all groups. All ack sets alone cost 22 probes for each round with 24 nodes.
-- **Limit:** two views can name different leaders. A split that cuts off a replaced leader and a whole ack set before the
-  replacing view has reached either of them is not covered. No test has shown that.
+- **Remainder, fixed in 0.6.0:** a split could cut off a replaced leader and a whole ack set before the replacing view had reached either, and both sides then committed.
+  After a change of the leader, a commit now needs all live nodes, as for [LIN5](LIN5.md), until the new leader's watermark shows that every group has its view. That takes about four epochs.
+  `SplitSideScenarioTest.GroupThatMissesTheChangeOfTheLeaderIsTheOnlyOneThatCommits` shows it.
 - **Cost:** see [the costs of the fixes](../fix_costs.md).
 - **Test:** `SplitGuardScenarioTest`. All six cases fail with the guard disabled.

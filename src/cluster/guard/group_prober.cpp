@@ -1,6 +1,7 @@
 #include "cluster/guard/group_prober.h"
 
 #include <limits>
+#include <ranges>
 
 namespace tessdb {
 namespace {
@@ -27,10 +28,12 @@ GroupProber::GroupProber(const ActorContext& context)
   progress_.fill({started_round_, started_round_});
 }
 
-void GroupProber::install_view(const View& view, const GuardLayout& layout, TimePoint now) {
+void GroupProber::install_view(const View& view, const GuardLayout& layout, bool needs_all_nodes,
+                               TimePoint now) {
   const GroupId own_group = view.topology.get_group(context_.self.node);
   const GuardSection& own_section = layout.sections[layout.find_section(own_group)];
   view_ = view.number;
+  leader_ = needs_all_nodes ? std::nullopt : std::optional(view.leader);
   section_count_ = layout.sections.size();
   is_collector_ =
       contains_member(own_section.collectors, {context_.self.node, context_.incarnation});
@@ -44,7 +47,9 @@ void GroupProber::install_view(const View& view, const GuardLayout& layout, Time
     std::vector<std::size_t> group_indexes;
     for (const GroupId id : section.groups) {
       const GroupView& group = view.groups[id.value];
-      if (id != own_group && (must_be_live(group) || can_commit(group))) {
+      // A collector answers for the peers in its own group too.
+      if (needs_all_nodes ? group.has_ack_set() && (id != own_group || is_collector_)
+                          : id != own_group && (must_be_live(group) || can_commit(group))) {
         group_indexes.push_back(groups_.size());
         add_group(view, id, is_own, is_delegated);
         link_count += is_delegated ? 0 : group.live.size();
@@ -63,12 +68,11 @@ void GroupProber::install_view(const View& view, const GuardLayout& layout, Time
                       ? get_collector_interval(link_count + section_collectors_.size(), settings)
                       : Duration(link_count * settings.guard_interval_per_node *
                                  (is_fallback ? kFallbackIntervalFactor : 1));
-  leader_ = view.leader;
   leader_round_ = leader_ == context_.self.node ? kNotAwaited : 0;
   leader_targets_.clear();
-  if (leader_round_ != kNotAwaited) {
-    leader_targets_ = {{get_matching_worker(context_, view, leader_), Stage::kLate},
-                       {get_control_endpoint(leader_), Stage::kSilent}};
+  if (leader_ && leader_round_ != kNotAwaited) {
+    leader_targets_ = {{get_matching_worker(context_, view, *leader_), Stage::kLate},
+                       {get_control_endpoint(*leader_), Stage::kSilent}};
   }
   retried_round_ = 0;
   update_progress(now);
@@ -84,13 +88,23 @@ void GroupProber::add_group(const View& view, GroupId id, bool is_in_section, bo
     group_indexes_by_node_[member.node.value].push_back(groups_.size());
   }
   Group& group = groups_.emplace_back(Group{id, is_in_section});
+  std::vector<Member> replicas = group_view.live;
+  const bool is_own_group = std::erase_if(replicas, [&](Member replica) {
+                              return replica.node == context_.self.node;
+                            }) > 0;
+  if (!leader_ && !group_view.is_offline()) {
+    for (const Member replica : replicas) {
+      group.node_rounds[replica.node] = 0;
+    }
+  }
   const bool is_reached =
-      !can_commit(group_view) || find_member(ack_set, context_.self.node) != nullptr;
-  group.progress = {is_reached ? kNotAwaited : 0, must_be_live(group_view) ? 0 : kNotAwaited};
+      leader_ ? !can_commit(group_view) || find_member(ack_set, context_.self.node) != nullptr
+              : group.node_rounds.empty();
+  const bool needs_liveness = must_be_live(group_view) && !is_own_group;
+  group.progress = {is_reached ? kNotAwaited : 0, needs_liveness ? 0 : kNotAwaited};
   const auto add_target = [&](Endpoint thread, Stage stage, std::optional<GroupId> witnessed) {
     group.targets.push_back({thread, is_delegated ? Stage::kSilent : stage, witnessed});
   };
-  std::vector<Member> replicas = group_view.live;
   const auto get_domain = [&](NodeId node) -> const std::string& {
     return view.topology.get_description(node).failure_domain;
   };
@@ -104,6 +118,9 @@ void GroupProber::add_group(const View& view, GroupId id, bool is_in_section, bo
   // A promotion can fail, so only the witnesses show that the group has its commits.
   if (!group_view.is_promoting) {
     group.replicas = group_view.live;
+  }
+  if (!needs_liveness) {
+    return;
   }
   for (const Member witness : group_view.witnesses) {
     const std::uint32_t worker_count = view.topology.get_worker_count(witness.node);
@@ -134,10 +151,14 @@ bool GroupProber::handle_echo(const Message& message, const GuardEcho& echo, Tim
   return update_progress(now);
 }
 
-void GroupProber::record_echo(Group& group, const Message& message, const GuardEcho& echo) {
+void GroupProber::record_echo(Group& group, const Message& message, const GuardEcho& echo) const {
   const Member sender{message.sender.node, message.incarnation};
-  group.progress.raise_to({sender.node == kArbitratorId ? 0 : echo.round,
-                           contains_member(group.replicas, sender) ? echo.round : 0});
+  GuardNumber connected = leader_ && sender.node != kArbitratorId ? echo.round : 0;
+  if (const auto entry = group.node_rounds.find(sender.node); entry != group.node_rounds.end()) {
+    entry->second = std::max(entry->second, echo.round);
+    connected = std::ranges::min(std::views::values(group.node_rounds));
+  }
+  group.progress.raise_to({connected, contains_member(group.replicas, sender) ? echo.round : 0});
   if (echo.witnessed_group != group.id) [[likely]] {
     return;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -20,7 +21,9 @@ class GroupProber {
  public:
   explicit GroupProber(const ActorContext& context);
 
-  void install_view(const View& view, const GuardLayout& layout, TimePoint now);
+  // With `needs_all_nodes`, only the echoes of all live nodes show a connection.
+  void install_view(const View& view, const GuardLayout& layout, bool needs_all_nodes,
+                    TimePoint now);
   [[nodiscard]] bool is_collector() const { return is_collector_; }
 
   // Returns the next round, which poll will start.
@@ -65,6 +68,8 @@ class GroupProber {
     bool is_in_section = true;
     std::vector<Member> replicas;  // Those whose echo shows that the group is live.
     std::vector<Witness> witnesses;
+    // If a connection needs all nodes: the last round that each live one has echoed.
+    std::map<NodeId, GuardNumber> node_rounds;
     std::vector<Target> targets;
     GuardProgress progress;
     Stage stage = Stage::kPunctual;
@@ -78,7 +83,7 @@ class GroupProber {
   };
 
   void add_group(const View& view, GroupId id, bool is_in_section, bool is_delegated);
-  static void record_echo(Group& group, const Message& message, const GuardEcho& echo);
+  void record_echo(Group& group, const Message& message, const GuardEcho& echo) const;
   bool update_progress(TimePoint now);
   [[nodiscard]] bool awaits_cluster() const;
   [[nodiscard]] TimePoint get_next_start_time() const;
@@ -104,7 +109,7 @@ class GroupProber {
   std::vector<Group> groups_;
   std::vector<std::vector<std::size_t>> group_indexes_by_node_;  // The ack sets of each node.
   std::vector<SectionCollector> section_collectors_;
-  NodeId leader_;
+  std::optional<NodeId> leader_;  // Absent if a connection needs all nodes.
   std::vector<Target> leader_targets_;
   GuardNumber leader_round_ = 0;  // The last one that the leader has echoed.
 

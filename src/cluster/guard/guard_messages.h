@@ -12,16 +12,16 @@ namespace tessdb {
 // all lower ones, so a later message replaces a lost one.
 using GuardNumber = std::uint64_t;
 
-// Frames for an earlier incarnation can reach this one, so the two must not share numbers. The
-// highest bit stays free for the ReachabilityCheck.
+// Frames for an earlier incarnation can reach this one, so the two must not share numbers.
 inline GuardNumber get_initial_guard_number(const ActorContext& context) {
   return context.incarnation.value >> 2;
 }
 
 // The highest number for which each condition has been shown, by messages sent after its issue.
 struct GuardProgress {
-  // The leader was reached, or a data node of every online ack set. So no other side of a split can
-  // show the same. The arbitrator does not count, because it may reach both sides.
+  // The leader was reached, or a data node of every online ack set, or else all live nodes where
+  // WriteGuard needs them. So no other side of a split can show the same. The arbitrator does not
+  // count, because it may reach both sides.
   GuardNumber connected = 0;
   // Every group that is not sealed had its commits: on a live replica, or on a witness.
   GuardNumber live = 0;

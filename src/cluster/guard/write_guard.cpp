@@ -30,7 +30,6 @@ WriteGuard::WriteGuard(const ActorContext& context)
           "Batches of writes for which a worker has probed the groups, because the collectors "
           "were late")),
       prober_(context),
-      reachability_(context),
       next_number_(get_initial_guard_number(context) + 1) {}
 
 void WriteGuard::install_view(const View& view, TimePoint now) {
@@ -38,18 +37,40 @@ void WriteGuard::install_view(const View& view, TimePoint now) {
   const GuardLayout layout = plan_guard_layout(view, context_.config.replication);
   view_ = view.number;
   last_write_time_ = std::min(last_write_time_, now);
-  can_be_split_ = find_member(own_group.get_ack_set(), view.leader) == nullptr &&
-                  !list_other_ack_sets(view, context_.self.node).empty();
+  if (std::exchange(leader_, view.leader).value_or(view.leader) != view.leader) {
+    is_leader_new_ = true;
+    first_epoch_of_leader_.reset();
+  }
+  needs_all_nodes_ = is_leader_new_ || is_arbitrator_witness(view);
+  const auto is_other_online_group = [&](const GroupView& group) {
+    return &group != &own_group && group.has_ack_set() && !group.is_offline();
+  };
+  can_be_split_ = needs_all_nodes_ ? std::ranges::any_of(view.groups, is_other_online_group)
+                                   : find_member(own_group.get_ack_set(), view.leader) == nullptr &&
+                                         !list_other_ack_sets(view, context_.self.node).empty();
   has_other_groups_ = std::ranges::any_of(view.groups, [&](const GroupView& group) {
     return &group != &own_group && must_be_live(group);
   });
   progress_.raise_to({can_be_split_ ? 0 : next_number_, has_other_groups_ ? 0 : next_number_});
   ++next_number_;
-  reachability_.install_view(view, now);
-  prober_.install_view(view, layout, now);
+  prober_.install_view(view, layout, needs_all_nodes_, now);
   collector_.install_view(view.number, layout.sections.size());
   list_peers(view, layout);
   apply_rounds();
+}
+
+// A node reports its epochs only to the leader of its view, and the watermark needs every group.
+bool WriteGuard::record_epochs(const View& view, Epoch announced, Epoch watermark, TimePoint now) {
+  if (!is_leader_new_) [[likely]] {
+    return false;
+  }
+  first_epoch_of_leader_ = first_epoch_of_leader_.value_or(announced);
+  if (watermark <= *first_epoch_of_leader_) {
+    return false;
+  }
+  is_leader_new_ = false;
+  install_view(view, now);
+  return true;
 }
 
 void WriteGuard::list_peers(const View& view, const GuardLayout& layout) {
@@ -57,9 +78,9 @@ void WriteGuard::list_peers(const View& view, const GuardLayout& layout) {
       layout.find_section(view.topology.get_group(context_.self.node));
   const GuardSection& section = layout.sections[section_index];
   always_probes_ = section.collectors.empty() || prober_.is_collector();
-  asks_leader_ =
-      can_be_split_ && (always_probes_ ||
-                        layout.find_section(view.topology.get_group(view.leader)) == section_index);
+  asks_leader_ = can_be_split_ && !needs_all_nodes_ &&
+                 (always_probes_ ||
+                  layout.find_section(view.topology.get_group(view.leader)) == section_index);
   round_interval_ = get_collector_interval(section.node_count, context_.config.replication);
   receipt_interval_ = section.node_count * context_.config.replication.guard_interval_per_node;
   collector_timeout_ = std::max<Duration>(kMinCollectorTimeout,
@@ -110,7 +131,6 @@ bool WriteGuard::handle_message(const Message& message,
   }
   return dispatch_message<GuardEcho>(message,
                                      [&](const GuardEcho& echo) {
-                                       reachability_.handle_echo(message.sender.node, echo);
                                        if (prober_.handle_echo(message, echo, now)) {
                                          apply_rounds();
                                        }
@@ -161,7 +181,7 @@ TimePoint WriteGuard::poll(TimePoint now) {
   for (Peer& peer : peers_) {
     peer.has_queued_echo = false;
   }
-  deadline = std::min({deadline, prober_.poll(now), reachability_.poll(now)});
+  deadline = std::min(deadline, prober_.poll(now));
   collector_.apply_connection(progress_.connected);
   collector_.send_answers(now);
   return deadline;

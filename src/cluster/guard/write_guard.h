@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "cluster/guard/guard_collector.h"
-#include "cluster/guard/reachability_check.h"
 
 namespace tessdb {
 
@@ -17,12 +16,19 @@ namespace tessdb {
 // The leader's receipt shows the first. A round of either collector shows both, and so does a round
 // of the worker itself, which it runs if there are no collectors or they are late. The first
 // evidence counts, so no single node delays a write.
+//
+// While the arbitrator witnesses, the other side of a split has a quorum too, and could take over
+// from the leader's. A connection then needs the answers of all live nodes, so a side commits only
+// once a view has removed the other one. So does it after a change of the leader, until that one's
+// watermark shows that no group relies on the former leader any more.
 class WriteGuard {
  public:
   explicit WriteGuard(const ActorContext& context);
 
   // Precondition: the worker belongs to a data node.
   void install_view(const View& view, TimePoint now);
+  // `view` is the installed one. Returns true if the progress may have changed.
+  bool record_epochs(const View& view, Epoch announced, Epoch watermark, TimePoint now);
 
   // For a record. Returns a number whose evidence consists of messages that are sent after the
   // call.
@@ -44,9 +50,6 @@ class WriteGuard {
     return release_number / 2 <=
            (release_number % 2 == 1 ? progress_.get_minimum() : progress_.connected);
   }
-
-  // Returns true if nothing may commit. See ReachabilityCheck.
-  [[nodiscard]] bool awaits_other_ack_sets() const { return reachability_.is_pending(); }
 
   // Returns false if `message` is no guard message. See answer_guard_probe for `can_seal`.
   bool handle_message(const Message& message, const std::function<bool(GroupId)>& can_seal,
@@ -85,12 +88,16 @@ class WriteGuard {
   GroupProber prober_;
   GuardCollector collector_{
       context_, prober_,
-      [this] { return can_be_split_ ? std::optional(request_connection()) : std::nullopt; }};
-  ReachabilityCheck reachability_;
+      [this] { return asks_leader_ ? std::optional(request_connection()) : std::nullopt; }};
 
   // These follow from the view.
   ViewNumber view_;
-  bool can_be_split_ = false;  // The ack set lacks the leader, and another one is disjoint from it.
+  std::optional<NodeId> leader_;
+  bool is_leader_new_ = false;
+  std::optional<Epoch>
+      first_epoch_of_leader_;  // The first one that was announced after the change.
+  bool needs_all_nodes_ = false;
+  bool can_be_split_ = false;  // The acknowledgements of the ack set do not show a connection.
   bool has_other_groups_ = false;
   std::vector<Peer> peers_;
   bool asks_leader_ = false;  // Otherwise the collectors do so for it.

@@ -30,6 +30,25 @@ bool may_be_incomplete_side(const PeerReportSet& peer_reports) {
   return std::ranges::any_of(groups, is_missing) && std::ranges::count_if(groups, is_affected) > 1;
 }
 
+// Returns true if `next` would give a split to a side that lacks a group: it removes a node that
+// may run, and no live node of some online group has answered. `peer_reports` are the replies since
+// the start of the round.
+bool favors_incomplete_side(const PeerReportSet& peer_reports, const View& next) {
+  const auto is_silent = [&](Member member) {
+    const PeerState& peer = peer_reports.get_node(member.node);
+    return peer.report == nullptr && !peer.is_refusing && !peer_reports.has_lost_memory(member);
+  };
+  const auto is_removed = [&](Member member) {
+    return is_silent(member) && !is_live_process(next, member);
+  };
+  const auto is_missing = [&](const GroupView& group) {
+    return is_quorum_group(group) && !group.is_offline() &&
+           std::ranges::all_of(group.live, is_silent);
+  };
+  return is_arbitrator_witness(next) && std::ranges::any_of(next.groups, is_missing) &&
+         std::ranges::any_of(list_live_nodes(peer_reports.get_view()), is_removed);
+}
+
 // A link that has yet to return after an outage does not refuse connections.
 bool are_only_stopped_nodes_absent(const PeerReportSet& peer_reports) {
   const std::vector<NodeHealth> health = select_connected_set(peer_reports);
@@ -345,7 +364,15 @@ void ViewChanger::start_phase_two(const PeerReportSet& peer_reports, const Propo
 // wait settles it in one view.
 std::optional<Proposal> ViewChanger::plan_from_fresh_replies(const View& expected, TimePoint now) {
   const TimePoint since = std::max(attempts_.round_start, now - settings_.control_timeout);
-  std::optional<Proposal> plan = plan_view(peers_.collect_peer_reports(since));
+  const PeerReportSet peer_reports = peers_.collect_peer_reports(since);
+  std::optional<Proposal> plan = plan_view(peer_reports);
+  // A side that has committed keeps the split, so a complete side gets the time to propose first.
+  // A promotion or a seal of the missing group normally ends this wait.
+  if (const TimePoint end_time = attempts_.needed_since + 2 * settings_.control_timeout;
+      plan && now < end_time && favors_incomplete_side(peer_reports, plan->view)) {
+    deadline_ = end_time;
+    return std::nullopt;
+  }
   attempts_.promised_at = std::min(attempts_.promised_at, now);
   const TimePoint reply_deadline = attempts_.promised_at + kWorkerHeartbeatInterval;
   // A node that refused the last probe may have started since, and can then avert an outage.

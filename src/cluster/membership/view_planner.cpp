@@ -175,11 +175,12 @@ class ViewPlanner {
   }
 
   // If the arbitrator witnesses and reaches both sides of a split, each side could replace the live
-  // nodes of the other forever. So the leader's side wins, unless it lacks a group or the
-  // arbitrator does not reach its `candidate`.
+  // nodes of the other forever. So the leader's side wins, unless the arbitrator does not reach its
+  // `candidate`, or it lacks an online group, which keeps it from committing.
   [[nodiscard]] bool is_loss_confirmed(Member member, Member candidate) const {
     const auto is_lacking = [&](GroupId group) {
       return is_quorum_group(view_.groups[group.value]) &&
+             !view_.groups[group.value].is_offline() &&
              std::ranges::all_of(peer_reports_.get_members(group),
                                  [&](NodeId node) { return is_suspected_by(view_.leader, node); });
     };

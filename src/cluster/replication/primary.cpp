@@ -434,7 +434,7 @@ bool Primary::advance_commit(TimePoint now) {
     }
     commit_resume_time_.reset();
   }
-  if (context_.write_guard.awaits_other_ack_sets() || awaits_backfill()) [[unlikely]] {
+  if (awaits_backfill()) [[unlikely]] {
     return false;
   }
   Lsn commit_lsn = log_.get_tail().lsn;

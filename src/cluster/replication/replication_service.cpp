@@ -73,20 +73,23 @@ void ReplicationService::handle_message(const Message& message, TimePoint now) {
   });
   dispatch_message<InstallView>(
       message, [&](InstallView& install) { install_view(std::move(install.view), now); });
-  dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) { record_epochs(update); });
+  dispatch_message<EpochUpdate>(message, [&](const EpochUpdate& update) {
+    record_epochs(update);
+    if (context_.write_guard.record_epochs(context_.view, update.announced, update.watermark,
+                                           now)) {
+      advance_commits(now);
+    }
+  });
   dispatch_message<LearnerHold>(
       message, [&](LearnerHold& hold) { context_.learner_hold = std::move(hold); });
 }
 
 bool ReplicationService::handle_guard_message(const Message& message, TimePoint now) {
   WriteGuard& guard = context_.write_guard;
-  const auto get_commit_conditions = [&] {
-    return std::pair(guard.get_progress().connected, guard.awaits_other_ack_sets());
-  };
-  const auto previous_conditions = get_commit_conditions();
+  const GuardNumber previous_connected = guard.get_progress().connected;
   const bool is_handled = guard.handle_message(
       message, [this](GroupId group) { return can_seal_group(group); }, now);
-  if (get_commit_conditions() != previous_conditions) {
+  if (guard.get_progress().connected != previous_connected) {
     advance_commits(now);
   }
   return is_handled;
