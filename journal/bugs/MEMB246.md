@@ -1,4 +1,4 @@
-# MEMB246: a disk stall that has ended takes the last replica offline (open, no test)
+# MEMB246: a disk stall that has ended takes the last replica offline
 
 - **Found by:** `tessdb_sim --seed 4500024007` on 2f0f4773, one of about 26,500 seeds: `with a node of each group: ... group 1 is offline`.
 - **Symptom:** the disk of node 6 stalls for 492 ms. Both peers crash 1 ms after the stall, and 14 ms later a view seals the group, so a write fails.
@@ -7,5 +7,5 @@
   still slow. It sets `blocks_durable_epoch` as soon as the node is the last replica and the durable epoch lags by nine tenths of `max_durable_lag`.
 - **Why it is rare:** in this seed `max_durable_lag` (450 ms) is only 5.3 epochs, so the lag was still near the limit 160 ms after the disk's exclusion.
   By default it is 125 epochs, and the lag must exceed 4.5 s, although a stalled disk that has a peer is excluded after 2 s.
-- **Proposed fix, not tried:** require a slow sync that is still running, or that began after the node became the last replica. That delays the seal
-  for a disk that stays slow, and must still precede the refusal of writes in all groups.
+- **Fix:** a slow sync counts only if it was still running after the node had become the last replica.
+- **Test:** `SlowMachineScenarioTest.StallThatHasEndedDoesNotTakeTheLastReplicaOffline`.

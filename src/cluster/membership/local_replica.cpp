@@ -232,8 +232,10 @@ void LocalReplica::update_slow_disk(const View& view, TimePoint now) {
       settings.epoch_interval *
               static_cast<std::int64_t>(epochs.announced.number - epochs.durable.number) >
           settings.max_durable_lag * 9 / 10;
+  // A stall that had ended before the last peer stopped says nothing about the disk.
+  last_peer_time_ = group.live == std::vector{self_} ? last_peer_time_ : now;
   const bool is_only_cause =
-      group.live == std::vector{self_} && has_complete_memory_ &&
+      slow_sync_time_ > last_peer_time_ && has_complete_memory_ &&
       now - slow_sync_start_time_ > settings.max_durable_lag / 2 &&
       durability_.count_slow_groups() <= std::max<std::size_t>(1, view.groups.size() / 4);
   is_disk_too_slow_ = had_slow_sync && (is_disk_too_slow_ || (is_lag_near_limit && is_only_cause));

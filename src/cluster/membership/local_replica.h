@@ -76,6 +76,7 @@ class LocalReplica {
   // The start and the latest time of a series of slow syncs.
   TimePoint slow_sync_start_time_;
   TimePoint slow_sync_time_ = TimePoint::min();
+  TimePoint last_peer_time_ = TimePoint::min();  // When this node last was not the last replica.
   // This last replica's disk works, but cannot keep the durable epoch within max_durable_lag.
   bool is_disk_too_slow_ = false;
   bool has_complete_memory_ = false;

@@ -174,6 +174,18 @@ TEST_P(SlowMachineScenarioTest, LastReplicaWithSyncsOfOneSecondKeepsEveryGroupWr
   EXPECT_EQ(get_counter("group_outages_total"), 0);
 }
 
+TEST_P(SlowMachineScenarioTest, StallThatHasEndedDoesNotTakeTheLastReplicaOffline) {
+  start_cluster();
+  // The stall of another group keeps the durable lag near its limit.
+  const Duration max_lag = options_.config.durability.max_durable_lag;
+  stall_disks(witnesses_, max_lag - 200ms);
+  stall_disks({kA}, max_lag - 1500ms);
+  run_for(max_lag - 1s);
+  crash_nodes(peers_);
+  run_for(3s);
+  EXPECT_EQ(get_counter("group_outages_total"), 0);
+}
+
 TEST_P(SlowMachineScenarioTest, LastReplicaWithSlowerSyncsStaysOfflineUntilItsDiskRecovers) {
   start_cluster();
   crash_nodes(peers_);
