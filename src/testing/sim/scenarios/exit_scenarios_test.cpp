@@ -171,9 +171,9 @@ TEST_P(ExitScenarioTest, SuspendedSuccessorKeepsTheRecordsThatACrashedPeerLacks)
   // scan of the load would delay it.
   cluster_->set_load(0);
   run_for(300ms);
-  const int& report_count = count_deliveries<EpochReport>(match_receiver(kA));
-  wait_until("an epoch", [&] { return report_count > 0; });
-  run_for(5ms);
+  const Epoch epoch = get_monitor().get_durable_epoch();
+  wait_until("an epoch", [&] { return get_monitor().get_durable_epoch() > epoch; });
+  run_for(15ms);  // All reports of that epoch arrive.
   Call write = commit_volatile_writes();
   run_for(10ms);
   intercept_frames<StreamRequest>(FrameAction::kBreak, [](const FrameEvent& event, const auto&) {

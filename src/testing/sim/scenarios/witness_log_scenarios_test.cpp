@@ -849,10 +849,11 @@ TEST_P(WitnessLogScenarioTest, WitnessesThatReturnAfterAGapKeepTheOnlyCopyOfTheO
   // The primary forgets the transfer before the first replacement.
   run_for(2s);
   for (const NodeId witness : {first_side_[1], first_side_[2]}) {
+    ASSERT_NE(find_member(get_view().get_group(kA).witnesses, witness), nullptr);
     pause_nodes({witness}, 100ms);
     run_for(1s);
+    ASSERT_EQ(find_member(get_view().get_group(kA).witnesses, witness), nullptr);
   }
-  ASSERT_EQ(get_counter("witness_replacements_total"), 2);
   expect_promotion_without_loss();
 }
 
