@@ -13,7 +13,6 @@ constexpr std::size_t kBaselineWindowCount = 64;
 // The rate settles where at most one window in 36 exceeds the budget.
 constexpr double kRateIncreaseFactor = 1.02;
 constexpr double kMaxRateDecreaseFactor = 0.5;
-constexpr double kMoveShare = 1.0 / 3;
 // Requests queue if every commit of several windows exceeds the baseline by this many latency
 // budgets. A large statement delays only the commits around it.
 constexpr int kCongestionBudgetCount = 10;

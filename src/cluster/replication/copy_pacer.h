@@ -16,6 +16,8 @@ enum class CopyKind : std::uint8_t { kRejoin, kMove };
 // Not thread-safe.
 class CopyPacer {
  public:
+  static constexpr double kMoveShare = 1.0 / 3;  // Of the minimum rate and the latency budget.
+
   // Counts one running copy for as long as it exists.
   class Registration {
    public:

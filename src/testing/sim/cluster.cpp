@@ -4,6 +4,7 @@
 
 #include "client/view_tracker.h"
 #include "cluster/node/actor_factory.h"
+#include "cluster/replication/copy_pacer.h"
 #include "common/errors.h"
 #include "testing/history/final_state.h"
 #include "testing/history/history_file.h"
@@ -148,10 +149,35 @@ bool Cluster::is_complete(NodeId node) {
          (node == kArbitratorId || (status->has_complete_memory && status->has_complete_disk));
 }
 
+Duration Cluster::get_max_move_duration(PartitionId partition, GroupId target) const {
+  const Topology& topology = get_topology();
+  const double bytes_per_second =
+      simulation_.get_config().replication.min_copy_bytes_per_second * CopyPacer::kMoveShare /
+      topology.get_worker_count(monitor_.get_view().get_primary(partition)) /
+      topology.list_members(target).size();
+  return std::chrono::duration_cast<Duration>(1s * monitor_.get_copy_bytes(partition) /
+                                              bytes_per_second);
+}
+
 Status Cluster::wait_until_healthy(Duration timeout) {
-  for (const TimePoint deadline = simulation_.get_time() + timeout;
-       simulation_.get_time() < deadline; run_for(20ms)) {
+  constexpr Duration kTimeoutAfterMove = 2s;
+  // Each partition adds the time of one copy, so a copy that keeps restarting still fails.
+  TimePoint deadline = simulation_.get_time() + timeout;
+  TimePoint deadline_with_moves = deadline;
+  std::set<PartitionId> moved_partitions;
+  for (; simulation_.get_time() < deadline; run_for(20ms)) {
     TESSDB_RETURN_IF_ERROR(monitor_.get_violation());
+    for (PartitionId id; id.value < get_topology().get_partition_count(); ++id.value) {
+      const std::optional<GroupId> target = get_topology().get_target_group(id);
+      if (!target || monitor_.get_copy_bytes(id) == 0) {
+        continue;
+      }
+      if (moved_partitions.insert(id).second) {
+        deadline_with_moves += get_max_move_duration(id, *target);
+      }
+      deadline =
+          std::clamp(simulation_.get_time() + kTimeoutAfterMove, deadline, deadline_with_moves);
+    }
     const std::vector<NodeId> nodes = list_processes();
     if (is_view_balanced() &&
         std::all_of(nodes.begin(), nodes.end(), [&](NodeId node) { return is_complete(node); }) &&

@@ -68,7 +68,8 @@ class Cluster {
   void run_for(Duration duration);
   // Returns true if `node` is live, serves, and has a complete memory and disk. Takes a round trip.
   bool is_complete(NodeId node);
-  // Waits until that holds for every process the primaries are balanced and nothing moves.
+  // Waits until that holds for every process the primaries are balanced and nothing moves. A move
+  // extends `timeout` by the time that its minimum copy rate needs.
   Status wait_until_healthy(Duration timeout = 30s);
 
   // Requires a new client to commit one durable transaction that locks every key and partition.
@@ -97,6 +98,8 @@ class Cluster {
     return options_.workload.key_count + options_.reserved_key_count;
   }
   [[nodiscard]] bool is_view_balanced() const;
+  // Returns the time in which the minimum copy rate sends the last copy of `partition` to `target`.
+  [[nodiscard]] Duration get_max_move_duration(PartitionId partition, GroupId target) const;
   Status describe_unhealthy_processes();
   // Aborts the program if a call on a client does not complete long after its timeout.
   void wait_for_client(const std::function<bool()>& condition);

@@ -7,6 +7,7 @@
 #include "cluster/membership/history_planner.h"
 #include "cluster/membership/quorum.h"
 #include "cluster/membership/view_delta.h"
+#include "cluster/replication/messages.h"
 #include "engine/transaction/transaction_messages.h"
 #include "protocol/admin_messages.h"
 #include "protocol/epoch_numbers.h"
@@ -38,6 +39,9 @@ ClusterMonitor::ClusterMonitor(Simulation& simulation) : simulation_(simulation)
                     [&](const auto& entry) { return entry.second == reply->request_id; });
     } else if (get_family(event.frame.type) == MessageFamily::kReplication) {
       count_log_bytes(event);
+      if (const auto start = event.decode_as<StreamStart>(); start && start->copy_bytes) {
+        copy_bytes_[start->header.partition] = *start->copy_bytes;
+      }
     } else if (get_family(event.frame.type) == MessageFamily::kTransaction) {
       check_last_view<Vote, Handoff, Resolution, CommitAcknowledgement>(event);
     }
@@ -72,6 +76,11 @@ Epoch ClusterMonitor::get_durable_epoch() const {
                                               : durable_epoch_by_generation_.rbegin()->second;
 }
 
+std::uint64_t ClusterMonitor::get_copy_bytes(PartitionId partition) const {
+  const auto entry = copy_bytes_.find(partition);
+  return entry == copy_bytes_.end() ? 0 : entry->second;
+}
+
 void ClusterMonitor::discard_history(ViewNumber last_common_view, Epoch last_common_epoch) {
   views_.erase(views_.upper_bound(last_common_view), views_.end());
   chosen_views_.clear();
@@ -95,6 +104,7 @@ bool ClusterMonitor::is_running(Member member) const {
 void ClusterMonitor::record_exit(NodeId node) {
   if (const auto entry = closed_processes_.extract(node)) {
     exited_processes_.insert(entry.mapped());
+    closing_witnesses_.erase(entry.mapped());
   }
 }
 
@@ -151,6 +161,12 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
   } else if (const auto close = event.decode_as<CloseLogs>()) {
     closed_processes_[member.node] = close->ends_generation ? Member{} : member;
     closed_views_[member] = installed_views_[member.node];
+    if (!close->ends_generation && has_view() &&
+        std::ranges::any_of(get_view().groups, [&](const GroupView& group) {
+          return contains_member(group.list_log_holders(), member);
+        })) {
+      closing_witnesses_.insert(member);
+    }
   } else if (const auto chosen = event.decode_as<ChosenView>()) {
     chosen_views_.try_emplace(chosen->proposal.view.number, chosen->proposal.view);
   } else if (const auto payload = expand_delta(event.frame, ChosenView::kType)) {

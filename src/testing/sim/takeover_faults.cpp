@@ -55,6 +55,12 @@ Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
   });
   std::vector<NodeId> erased_nodes;
   for (const NodeId survivor : survivors) {
+    // The primary may have trimmed the records that such an exit has lost, and the node then counts
+    // as lost.
+    if (monitor_.has_unsaved_witness_exit() && !witnessed_log_check_.is_covered(survivor)) {
+      ++counters_["sim_takeover_gaps_total"];
+      continue;
+    }
     for (const NodeId peer : crash_peers(survivor)) {
       simulation_.get_disk(peer).set_image({});
       erased_nodes.push_back(peer);

@@ -82,6 +82,10 @@ void WitnessedLogCheck::observe_witness_files(const FrameEvent& event, Member pr
     logs_[write->header.partition].pieces[{process, write->id}] = {write->header.base.lsn,
                                                                    write->header.last.lsn};
   } else if (const auto written = event.decode_as<WitnessPieceWritten>()) {
+    // Its report says so too, but a paused control thread receives that late.
+    if (!written->is_ok) {
+      bad_disk_workers_.insert(event.receiver);
+    }
     auto& pieces = logs_[written->partition].pieces;
     if (const auto piece = pieces.find({process, written->id}); piece != pieces.end()) {
       piece->second.is_synced = written->is_ok;
