@@ -19,12 +19,14 @@ void ClientCore::submit(const Submission& submission, TransactionCallback&& call
 
 void ClientCore::submit_encoded(const Submission& submission, ByteView encoded_parameters,
                                 TransactionCallback&& callback) {
+  ++call_count_;
   ProgramCall& call = components_->scheduler.acquire_call();
   call.initialize(submission, encoded_parameters, std::move(callback));
   components_->scheduler.enqueue(call);
 }
 
 void ClientCore::post(std::function<void(ClientComponents&)> task) {
+  ++call_count_;
   tasks_.push_back(std::move(task));
 }
 
@@ -43,8 +45,17 @@ void ClientCore::run_tasks() {
   }
 }
 
+// A client that is polled gets an epoch every second. A session in an earlier one would have less
+// than the outcome retention left, or be closed. The next catalog brings a current one.
+inline void ClientCore::advance_time(TimePoint now) {
+  constexpr Duration kMaxEpochAge = 5s;
+  if (now - std::exchange(components_->context.now, now) > kMaxEpochAge) [[unlikely]] {
+    components_->catalog.invalidate_catalog();
+  }
+}
+
 void ClientCore::start_calls(TimePoint now) {
-  components_->context.now = now;
+  advance_time(now);
   account_for_idle_time();
   components_->scheduler.run_batch();
 }
@@ -67,7 +78,7 @@ TimePoint ClientCore::get_next_poll_time() const {
 }
 
 void ClientCore::handle_message(const Message& message, TimePoint now) {
-  components_->context.now = now;
+  advance_time(now);
   if (get_family(message.type) == MessageFamily::kClient) [[likely]] {
     components_->router.record_contact(message.sender);
     if (message.type == UnconfirmedReply::kType) {
@@ -146,7 +157,7 @@ void ClientCore::discard_history(std::uint32_t generation) {
 
 void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::string_view reason,
                                      TimePoint now) {
-  components_->context.now = now;
+  advance_time(now);
   if (peer.actor_index == kControlActor) {
     components_->views.handle_link_failure(peer.node, failure, reason);
     components_->readers.handle_link_failure(peer.node,
@@ -163,7 +174,7 @@ void ClientCore::handle_link_failure(Endpoint peer, LinkFailure failure, std::st
 
 TimePoint ClientCore::poll(TimePoint now) {
   ClientComponents& client = *components_;
-  client.context.now = now;
+  advance_time(now);
   account_for_idle_time();
   client.router.poll();
   client.read_confirmer.poll();
@@ -188,16 +199,22 @@ void ClientCore::cancel_calls() {
   ClientComponents& client = *components_;
   client.context.closing_error = {ErrorCode::kCancelled, "the client was destroyed"};
   // A callback may start further calls. The limit ends those that repeat a cancelled call forever.
-  constexpr int kMaxRoundCount = 16;
-  for (int round = 0; round < kMaxRoundCount; ++round) {
+  constexpr std::uint64_t kMaxFurtherCallCount = 100'000;
+  constexpr int kRoundsPerCall = 16;  // A step of a call may start its next step.
+  const std::uint64_t call_limit = call_count_ + kMaxFurtherCallCount;
+  for (int round = 0; round < kRoundsPerCall; ++round) {
+    const std::uint64_t previous_call_count = call_count_;
     run_tasks();
     client.scheduler.run_batch();
     client.dispatcher.fail_requests(client.context.closing_error);
     client.sequences.poll();
     client.readers.poll();
     client.epochs.poll();
+    client.scans.poll();
+    if (call_count_ != previous_call_count && call_count_ <= call_limit) {
+      round = 0;
+    }
   }
-  client.scans.poll();
   client.sessions.poll();
 }
 

@@ -53,13 +53,14 @@ class ClientCore final : public Actor, public AsyncClient {
   // Returns the time that poll last returned, or an earlier one that calls since then need.
   [[nodiscard]] TimePoint get_next_poll_time() const;
 
-  // Completes every unfinished call with an error. Calls that their callbacks make never start.
+  // Completes every unfinished call with an error, also those that their callbacks make.
   void cancel_calls();
 
  private:
   void handle_admin_message(const Message& message);
   // Drops all state that depends on the epochs of a history with generations above `generation`.
   void discard_history(std::uint32_t generation);
+  void advance_time(TimePoint now);
   void run_tasks();
   // Precedes the start of new calls.
   void account_for_idle_time();
@@ -67,6 +68,7 @@ class ClientCore final : public Actor, public AsyncClient {
   std::unique_ptr<ClientComponents> components_;
   std::set<NodeId> addressed_nodes_;  // The transport has their addresses.
   std::vector<std::function<void(ClientComponents&)>> tasks_;
+  std::uint64_t call_count_ = 0;
   TimePoint next_timer_time_{};  // Of scans, sessions, epoch waits and view subscriptions.
 };
 

@@ -37,5 +37,18 @@ TEST_F(SessionTest, RefusedIdOfAnotherUserIsNoUnknownOutcome) {
   EXPECT_THAT(get_codes(), testing::ElementsAre(ErrorCode::kPermissionDenied));
 }
 
+TEST_F(SessionTest, ClientThatWasNotPolledOpensItsSessionInTheCurrentEpoch) {
+  start(read_);
+  commit(take_send());
+  now += 1h;
+  epochs.announced.number += 90'000;
+  silent_endpoints = {
+      {{1}, kControlActor}, {{2}, kControlActor}, {{3}, kControlActor}, {{4}, kControlActor}};
+  std::optional<Result<TransactionId>> id;
+  client->create_transaction_id_async({}, {}, store_in(id));
+  run_for(1ms);
+  EXPECT_EQ(get_opening_epoch(id.value()->session), epochs.announced);
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -4,7 +4,6 @@ An application repeats a payment in `run_optimistic` with `waits_for_durability`
 the row of the first attempt, and so writes nothing. The call returns ok, and the site then loses
 power. Control: the same logic as one program. Requires root.
 """
-# Known issue: expected to fail.
 
 import subprocess
 

@@ -4,7 +4,6 @@ A client has `max_scan_count` (16) open scans, so two further ones wait. It is d
 callback of a cancelled scan starts a read, as a fallback would. Control: no scan is open, so the
 cancelled one has not waited.
 """
-# Known issue: expected to fail.
 
 
 from reproductions.common import require, run_reproduction, start_cluster

@@ -4,7 +4,6 @@ A client is destroyed during a series of 100 calls, each of which the previous c
 the second case the callback of a scan that waits for a slot starts one call. Control: a series of
 10 calls, and a scan whose callback starts none.
 """
-# Known issue: expected to fail.
 
 
 from reproductions.common import run_reproduction, start_cluster
