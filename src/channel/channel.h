@@ -100,6 +100,7 @@ struct Channel {
   Incarnation incarnation;
   Role role = Role::kNode;
   std::string user;
+  std::string host;
   std::size_t accounted_bytes = 0;        // A client's share of total_client_buffer_bytes.
   std::optional<ChannelFailure> failure;  // It is reported after the queued frames.
 };

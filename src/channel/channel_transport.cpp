@@ -213,7 +213,7 @@ void ChannelTransport::handle_message(const Message& message, TimePoint now) {
   }
   if (is_client()) {
     dispatch_message<ChannelSegment>(message, [&](const ChannelSegment& segment) {
-      handle_segment({message.sender, message.incarnation, message.role, {}, segment}, 0, now);
+      handle_segment({message.sender, message.incarnation, message.role, {}, {}, segment}, 0, now);
     });
     return;
   }
@@ -295,7 +295,8 @@ ChannelTransport::ChannelPointer ChannelTransport::find_or_accept_channel(
                                         .path = path,
                                         .id = header.channel_id,
                                         .role = incoming.role,
-                                        .user = std::string(incoming.user)});
+                                        .user = std::string(incoming.user),
+                                        .host = std::string(incoming.host)});
   if (path.peer.is_client()) {
     channel->endpoint.actor_index = next_client_actor_index_++ | kFirstClientChannelActor;
     sending_channels_[channel->endpoint] = channel;
@@ -335,6 +336,7 @@ std::size_t ChannelTransport::deliver_frames(const ChannelPointer& channel, Byte
     return 0;
   }
   Message message{sender, channel->incarnation, channel->role, channel->user};
+  message.host = channel->host;
   ByteView remainder = bytes;
   // A channel that was closed without a failure has been discarded by the actor.
   while (may_deliver(*channel) && (!channel->is_closed || channel->failure)) {

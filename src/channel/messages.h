@@ -50,6 +50,7 @@ struct IncomingSegment {
   Incarnation incarnation;
   Role role{};
   ByteView user;
+  ByteView host;
   ChannelSegment segment;
 };
 

@@ -29,9 +29,9 @@ void Multiplexer::handle_message(const Message& message, TimePoint now) {
 void Multiplexer::forward_to_worker(const Message& message, const ChannelSegment& segment) {
   const ChannelHeader& header = segment.header;
   if (header.target_actor_index - kFirstWorkerActor < worker_count_) {
-    transport_.send(
-        {node_, header.target_actor_index},
-        IncomingSegment{message.sender, message.incarnation, message.role, message.user, segment});
+    transport_.send({node_, header.target_actor_index},
+                    IncomingSegment{message.sender, message.incarnation, message.role, message.user,
+                                    message.host, segment});
   } else if (header.is_from_opener && header.kind < SegmentKind::kClose) {
     // The sender's view may be older than a restart with fewer workers.
     const std::string reason =

@@ -25,8 +25,8 @@ class ChannelTestWorker final : public Actor, private Transport {
 
   // Delivers a segment of the client with the number `connection`, as a multiplexer does.
   void receive_segment(ActorIndex connection, const ChannelSegment& segment) {
-    const std::string& payload = inputs_.emplace_back(encode_to_string(
-        IncomingSegment{{kClientNodeId, connection}, {}, Role::kRead, "reader", segment}));
+    const std::string& payload = inputs_.emplace_back(encode_to_string(IncomingSegment{
+        {kClientNodeId, connection}, {}, Role::kRead, "reader", "10.0.0.7", segment}));
     channels.handle_message({.sender = get_multiplexer_endpoint(kSelf.node),
                              .type = IncomingSegment::kType,
                              .payload = payload},

@@ -271,6 +271,7 @@ void LinkTable::deliver_frames(Link& link, ByteView frames) {
   Message message{.sender = link.endpoint, .role = link.peer.user.role};
   if (link.endpoint.is_client()) {
     message.user = link.peer.identity.name;
+    message.host = link.peer.host;
   } else {
     message.incarnation = link.peer.identity.incarnation;
   }

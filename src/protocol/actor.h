@@ -73,6 +73,7 @@ struct Message {
   MessageType type{};
   ByteView payload;  // `payload` and `user` are valid until the next Actor::poll returns.
   mutable bool is_malformed = false;  // Set by the handler that could not decode `payload`.
+  std::string_view host{};            // The address of a client. It is valid as long as `user`.
 };
 
 enum class LinkFailure : std::uint8_t {

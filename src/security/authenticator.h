@@ -20,6 +20,7 @@ struct AuthenticatedPeer {
   // Of two connections with one incarnation of a peer, the peer uses the one with the higher value.
   std::uint64_t sequence = 0;
   ProtocolVersion version;  // Of the connection.
+  std::string host{};       // From which an accepted connection has come.
 };
 
 // Returns "node N", "the arbitrator" or "the client".
@@ -57,6 +58,7 @@ class Authenticator {
 
   ScramPassword& get_password();
   [[nodiscard]] LoginThrottle& get_login_throttle() const { return login_throttle_; }
+  [[nodiscard]] const UserStore& get_user_store() const { return users_; }
   [[nodiscard]] LoginLog& get_login_log() const { return login_log_; }
   // Returns the role and verifier that apply to `peer`. Precondition: this is a node.
   [[nodiscard]] User get_user(const SessionIdentity& peer) const;

@@ -130,7 +130,8 @@ class AcceptorHandshake final : public Handshake {
                             negotiate_version(get_accepted_versions(initiator), hello.versions,
                                               describe_process(initiator.node)));
     const SessionIdentity identity = authenticator_.get_identity(actor_index_);
-    peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence, version};
+    peer_ = {hello.identity, authenticator_.get_user(hello.identity), hello.sequence, version,
+             peer_host_};
     exchange_.emplace(peer_.user.verifiers.front(),
                       ChannelBinding{kBindingType, bind_identities(hello.versions, version,
                                                                    hello.identity, identity)});
@@ -145,8 +146,13 @@ class AcceptorHandshake final : public Handshake {
         finish_login(*exchange_, proof.client_final, peer_.user);
     // The cluster key is too long to be guessed.
     if (peer_.identity.endpoint.is_client() && peer_.identity.name != kClusterKeyUser) {
-      TESSDB_RETURN_IF_ERROR(authenticator_.get_login_throttle().record_attempt(
-          peer_host_, peer_.identity.name, server_final.is_ok(), std::chrono::steady_clock::now()));
+      const bool is_known =
+          server_final.is_ok() || authenticator_.get_user_store().is_former_password(
+                                      peer_.identity.name, *exchange_, proof.client_final);
+      TESSDB_RETURN_IF_ERROR(authenticator_.get_login_throttle()
+                                 .record_attempt(peer_host_, peer_.identity.name, is_known,
+                                                 std::chrono::steady_clock::now())
+                                 .get_status());
     }
     if (!server_final.is_ok()) {
       return make_authentication_error();

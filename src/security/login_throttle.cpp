@@ -5,13 +5,13 @@
 
 namespace tessdb {
 
-Status LoginThrottle::record_attempt(std::string_view host, std::string_view user, bool is_correct,
-                                     TimePoint now) {
+Result<Duration> LoginThrottle::record_attempt(std::string_view host, std::string_view user,
+                                               bool is_known, TimePoint now, Duration max_delay) {
   constexpr std::size_t kSlotCount = 1 << 16;
   constexpr Duration kFailureInterval = 1s;
   const std::lock_guard lock(mutex_);
-  if (is_correct && recovery_times_.empty()) {
-    return {};
+  if (is_known && recovery_times_.empty()) {
+    return Duration();
   }
   recovery_times_.resize(kSlotCount, TimePoint::min());
   // The secret keeps a client from choosing a name that shares the slot of another one.
@@ -19,16 +19,22 @@ Status LoginThrottle::record_attempt(std::string_view host, std::string_view use
   const std::string digest = compute_hmac_sha256(kSecret, fmt::format("{} {}", host, user));
   TimePoint& recovery_time =
       recovery_times_[load_unaligned<std::uint32_t>(digest.data()) % kSlotCount];
-  if (recovery_time > now + (kBurstCount - 1) * kFailureInterval) {
-    return make_error(ErrorCode::kOverloaded,
-                      "password authentication failed too often for user {} from {}; one attempt "
-                      "a second is checked",
-                      quote_excerpt(user, 100), host);
+  const TimePoint burst_end = now + (kBurstCount - 1) * kFailureInterval;
+  const Duration delay = std::max(recovery_time, burst_end) - burst_end;
+  if (delay > max_delay) {
+    return make_throttling_error(host, user);
   }
-  if (!is_correct) {
+  if (!is_known) {
     recovery_time = std::max(recovery_time, now) + kFailureInterval;
   }
-  return {};
+  return delay;
+}
+
+Status LoginThrottle::make_throttling_error(std::string_view host, std::string_view user) {
+  return make_error(ErrorCode::kOverloaded,
+                    "password authentication failed too often for user {} from {}; one attempt "
+                    "a second is checked",
+                    quote_excerpt(user, 100), host);
 }
 
 }  // namespace tessdb

@@ -15,10 +15,12 @@ class LoginThrottle {
  public:
   static constexpr int kBurstCount = 20;
 
-  // Call it instead of revealing whether a password was right. Fails with kOverloaded, whatever
-  // `is_correct` says, if there have been too many failures. Otherwise it counts a failure.
-  Status record_attempt(std::string_view host, std::string_view user, bool is_correct,
-                        TimePoint now);
+  // Call it before revealing whether a password was right, and wait for the returned time. Fails
+  // with kOverloaded if that would exceed `max_delay`. Neither depends on `is_known`, which is true
+  // for a password that the user has or had. Any other one counts as a guess.
+  Result<Duration> record_attempt(std::string_view host, std::string_view user, bool is_known,
+                                  TimePoint now, Duration max_delay = {});
+  static Status make_throttling_error(std::string_view host, std::string_view user);
 
  private:
   std::mutex mutex_;

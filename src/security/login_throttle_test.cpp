@@ -45,5 +45,17 @@ TEST_F(LoginThrottleTest, OtherHostsAndUsersAreNotThrottled) {
   EXPECT_TRUE(is_admitted("10.0.0.1", "admin") || is_admitted("10.0.0.1", "proxy"));
 }
 
+TEST_F(LoginThrottleTest, WaitingAttemptsTakeTurnsWhetherOrNotTheyAreRight) {
+  count_checked_guesses(100, 0s);
+  const auto record = [&](bool is_known) {
+    return throttle_.record_attempt("10.0.0.1", "billing", is_known, now_, 3s);
+  };
+  for (const Duration delay : {1s, 2s, 3s}) {
+    EXPECT_EQ(*record(true), delay);
+    EXPECT_EQ(*record(false), delay);
+  }
+  EXPECT_EQ(record(true).get_code(), ErrorCode::kOverloaded);
+}
+
 }  // namespace
 }  // namespace tessdb

@@ -17,10 +17,15 @@ class UserStore {
   // exchange does not reveal which names exist.
   [[nodiscard]] User get_user(std::string_view name) const;
   [[nodiscard]] UserMap get_users() const;
+  // Returns true if `client_final` proves a password that was last removed from the user `name`
+  // while this object existed. A client that still has it is not guessing.
+  [[nodiscard]] bool is_former_password(std::string_view name, const ScramServer& exchange,
+                                        const std::string& client_final) const;
 
  private:
   mutable std::mutex mutex_;
   UserMap users_;
+  std::map<std::string, ScramVerifier, std::less<>> former_verifiers_;
   std::string salt_secret_;
 };
 

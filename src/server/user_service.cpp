@@ -112,9 +112,9 @@ void UserService::queue_change(const Message& message, const UserChangeRequest& 
     return;
   }
   for (const UserChange& change : request.list_changes()) {
-    spdlog::info("audit: {} of user \"{}\" requested by user \"{}\"{}",
+    spdlog::info("audit: {} of user \"{}\" requested by user \"{}\" from {}{}",
                  change.new_user.empty() ? "removal" : "change", change.name, message.user,
-                 describe_access(change.new_user));
+                 message.host, describe_access(change.new_user));
   }
   Change change{.client = message.sender,
                 .request = request,

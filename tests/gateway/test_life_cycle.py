@@ -185,7 +185,7 @@ def test_startup_options_have_escapes_and_dashes(gateway):
 
 
 def test_failed_logins_are_throttled_for_one_user(shared_cluster, gateway):
-    shared_cluster.run_command("user", "add", "guessed", "--role", "read")
+    password = shared_cluster.run_command("user", "add", "guessed", "--role", "read").stdout.strip()
 
     def guess_at_the_gateway():
         with pytest.raises(psycopg.OperationalError, match="authentication failed") as error:
@@ -200,5 +200,6 @@ def test_failed_logins_are_throttled_for_one_user(shared_cluster, gateway):
     for guess in (guess_at_the_gateway, guess_at_the_nodes):
         assert not guess()
         assert any(guess() for _ in range(1000))
+        connect_to(gateway, user="guessed", password=password).close()
     assert gateway.run_psql("SELECT 1") == "1"
     assert shared_cluster.get_status()["nodes"][0]["pid"]

@@ -189,6 +189,8 @@ def test_audit_records_name_the_sql_user(shared_cluster, connection, add_user):
                       "DROP TABLE account"):
         operator.execute(statement)
     assert run_as_user(shared_cluster, name, "status").returncode == 0
+    for arguments in (("create", "audited", "--column", "id:int64"), ("drop", "audited")):
+        assert run_as_user(shared_cluster, name, "table", *arguments).returncode == 0
     origin = f'user "{name}" from 127.0.0.1'
     for pattern, record in (
             ("gateway.log", f"login of {origin}"),
@@ -196,7 +198,9 @@ def test_audit_records_name_the_sql_user(shared_cluster, connection, add_user):
             ("gateway.log", f'truncate table "account" requested by {origin}'),
             ("gateway.log", f'drop table "account" requested by {origin}'),
             ("node*.log", f"login of {origin}"),
-            ("node*.log", f'change of user "{name}" requested by user "admin": admin')):
+            ("node*.log", f'drop table "audited" requested by {origin}'),
+            ("node*.log",
+             f'change of user "{name}" requested by user "admin" from 127.0.0.1: admin')):
         wait_until(lambda: any(f"audit: {record}\n" in path.read_text()
                                for path in shared_cluster.directory.glob(pattern)), record, 30)
 

@@ -129,6 +129,19 @@ def test_passwords_overlap(cluster, gateway):
     assert list_accepting_nodes(cluster, "billing", old_password) == []
 
 
+def test_former_password_is_no_guess(cluster, gateway):
+    old_password = change_users(cluster, "add", "app", "--role", "read")
+    new_password = change_users(cluster, "add-password", "app")
+    wait_until(lambda: connect(gateway, "app", new_password), "the new password")
+    change_users(cluster, "remove-old-password", "app")
+    wait_until(lambda: connect(gateway, "app", old_password) is None, "the removal")
+    for _ in range(60):
+        with pytest.raises(psycopg.OperationalError, match="authentication failed for user"):
+            psycopg.connect(gateway.get_connection_string(), user="app", password=old_password)
+        assert "too often" not in run_as_user(cluster, "app", old_password, "status").stdout
+    assert list_accepting_nodes(cluster, "app", new_password) == cluster.node_ids
+
+
 def test_gateway_credential_cannot_administer_the_cluster(cluster):
     password = (cluster.directory / "gateway_password").read_text().strip()
     for arguments in (["cluster", "stop"], ["user", "add", "other", "--role", "admin"]):

@@ -1,5 +1,7 @@
 #include "engine/transaction/request_router.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/errors.h"
 #include "engine/program/import_log_table.h"
 #include "protocol/session_owner.h"
@@ -25,6 +27,15 @@ std::optional<Role> find_required_role(MessageType type) {
 
 bool can_be_granted(MessageType type) {
   return type == OutcomeRequest::kType || find_required_role(type) == Role::kRead;
+}
+
+// Only the node that receives the request from the client knows its user and address.
+void write_audit_record(const Message& message) {
+  Decoder decoder(Decoder(message.payload).read<SchemaChangeRequest>().change.bytes);
+  if (const auto change = decoder.read<CatalogChange>(); decoder.is_ok()) {
+    spdlog::info("audit: {} requested by user \"{}\" from {}", describe_change(change),
+                 message.user, message.host);
+  }
 }
 
 // A claim without an owner would lease rows without the role that it needs.
@@ -177,6 +188,9 @@ void RequestRouter::handle_partition_request(const Message& message, Role requir
                      needs_grants ? Role::kRestricted : required_role) ||
       (needs_grants && !admit_by_grants(message, requester, header))) {
     return;
+  }
+  if (message.type == SchemaChangeRequest::kType && message.sender.is_client()) {
+    write_audit_record(message);
   }
   if (PartitionServer* server = find_server(header.partition); server == nullptr) {
     forward_request(requester, header, message.type, message.payload);

@@ -27,6 +27,7 @@ class ClientStream {
   // Ends the session with 57P01 once it is idle without a transaction.
   void request_drain();
 
+  [[nodiscard]] SessionTask& get_task() const { return task_; }
   void set_deadline(TimePoint deadline) { deadline_ = deadline; }
   void set_max_message_size(std::size_t size) { max_message_size_ = size; }
   // Flushes, and encrypts everything after that.

@@ -33,6 +33,23 @@ ByteView exchange_sasl(ClientStream& stream, AuthenticationStep step, ByteView d
   return response.payload;
 }
 
+// PostgreSQL's clients do not retry a refused login, so a throttled one waits for its turn. That
+// also slows the client that has the wrong password.
+void throttle_login(SessionTask& task, LoginThrottle& throttle, const std::string& host,
+                    const std::string& user, bool is_known) {
+  constexpr Duration kMaxDelay = 10s;
+  const Result<Duration> delay =
+      throttle.record_attempt(host, user, is_known, read_clock(), kMaxDelay);
+  const bool is_delayed = delay.is_ok() && *delay > 0ns;
+  if (is_delayed) {
+    task.sleep_for(*delay);
+  }
+  if (!delay.is_ok() || (is_delayed && !is_known)) {
+    throw SqlError(sqlstate::kInvalidAuthorization, "{}",
+                   LoginThrottle::make_throttling_error(host, user).get_message());
+  }
+}
+
 User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::string& name,
                        const SocketAddress& peer, const ServerCertificate* certificate) {
   using namespace std::string_view_literals;
@@ -67,11 +84,9 @@ User authenticate_user(ClientStream& stream, GatewayState& gateway, const std::s
   if (!gateway.users.get_user(name).permits_login(user)) {
     server_final = Status(ErrorCode::kUnauthenticated, "the user has changed during the login");
   }
-  if (const Status status = gateway.login_throttle.record_attempt(
-          format_host(peer), name, server_final.is_ok(), read_clock());
-      !status.is_ok()) {
-    throw SqlError(sqlstate::kInvalidAuthorization, "{}", status.get_message());
-  }
+  throttle_login(
+      stream.get_task(), gateway.login_throttle, format_host(peer), name,
+      server_final.is_ok() || gateway.users.is_former_password(name, scram, client_final));
   append_authentication(stream, AuthenticationStep::kSaslFinal, get_reply(server_final));
   append_authentication(stream, AuthenticationStep::kOk);
   return user;

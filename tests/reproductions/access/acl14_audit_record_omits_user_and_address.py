@@ -3,7 +3,6 @@
 The admin `mallory` drops a table and adds an admin with the command line, from a host that reaches
 only node 1. Control: she drops the tables through a gateway on an undisturbed network.
 """
-# Known issue: expected to fail.
 
 import time
 
