@@ -119,11 +119,13 @@ def test_large_write_fails_after_a_new_constraint(items, connect, write, change)
 
 def test_cached_write_follows_a_second_foreign_key_of_the_same_table(items):
     items.create_tables("CREATE TABLE part (id int PRIMARY KEY, job int REFERENCES job, name text)")
-    rename = ("UPDATE job SET name = $1 WHERE id = 1", "c")
-    items(rename, "INSERT INTO part VALUES (1, 2, 'c')",
-          "ALTER TABLE part ADD FOREIGN KEY (name) REFERENCES job (name)")
+    rename = "UPDATE job SET name = name || %s WHERE id = 1"
+    connection = items.connections[1]
+    connection.execute(rename, ["c"], prepare=True)
+    connection.execute("INSERT INTO part VALUES (1, 2, 'ac')")
+    connection.execute("ALTER TABLE part ADD FOREIGN KEY (name) REFERENCES job (name)")
     with pytest.raises((errors.ForeignKeyViolation, errors.FeatureNotSupported)):
-        items.connections[1].execute(rename[0].replace("$1", "%s"), ["d"])
+        connection.execute(rename, ["d"], prepare=True)
 
 
 def test_function_uses_the_sequence_that_another_gateway_has_replaced(shared_cluster, connection):
@@ -167,13 +169,14 @@ def test_subscription_has_only_the_net_changes_of_a_large_transaction(shared_clu
         "insert": 2250, "update": 2251, "delete": 249}
 
 
-@pytest.mark.parametrize("action, row_count", [("CASCADE", 2500), ("SET NULL", 2500),
+@pytest.mark.parametrize("action, row_count", [("CASCADE", 6000), ("SET NULL", 6000),
                                                ("NO ACTION", 0), ("NO ACTION", 1)])
 def test_large_delete_follows_a_foreign_key_with_an_index(items, action, row_count):
     items.create_tables(
         f"CREATE TABLE part (id int PRIMARY KEY, item int REFERENCES item ON DELETE {action})",
         "CREATE INDEX ON part (item)")
-    items(f"INSERT INTO part SELECT n, 2501 - n FROM generate_series(1, {row_count}) n",
+    items("INSERT INTO item SELECT generate_series(2501, 6000)",
+          f"INSERT INTO part SELECT n, 6001 - n FROM generate_series(1, {row_count}) n",
           "DELETE FROM item WHERE id > 100", SUMMARY, "SELECT count(*), sum(item) FROM part")
 
 

@@ -59,7 +59,7 @@ std::optional<std::uint64_t> SlicedStateTable::find_wait_key(TableId table, Slic
     state.has_blocked |= wait_key.has_value();
     // Wait-die, because the commit of that one may need the slices of this one.
     if (const auto own = wait_key && state.owner < owner ? states.find(owner) : states.end();
-        own != states.end() && state.phase < SlicedState::Phase::kApplying &&
+        own != states.end() && state.phase == SlicedState::Phase::kStaging &&
         state.has_all_locks()) {
       own->second.failure = {ErrorCode::kConflict, "an older large statement has locked a row"};
     }
