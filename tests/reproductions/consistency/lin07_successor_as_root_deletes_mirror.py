@@ -5,7 +5,6 @@ starts them as root, as in a shell for a diagnosis. Their data directories and t
 /dev/shm are intact. A fix may also make such a process exit: the script then starts it as the
 system user. Control: they restart as the system user. Requires root.
 """
-# Known issue: expected to fail.
 
 import re
 import shlex

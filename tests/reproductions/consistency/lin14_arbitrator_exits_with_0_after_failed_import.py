@@ -5,7 +5,6 @@ node 1 loses power. Its next process cannot copy the log from /dev/shm, and gets
 exits with code 0, its host restarts. The disk then has space, and all start. Control: the disk has
 space before that process starts. Requires root.
 """
-# Known issue: expected to fail.
 
 import contextlib
 import signal
