@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/membership/quorum.h"
 #include "cluster/replication/mirror_files.h"
 #include "common/errors.h"
 
@@ -19,6 +20,18 @@ Result<VoterRecord> read_vote_mirror(FileSystem& files, Incarnation writer) {
 // A node of a group without partitions has only witness logs.
 std::size_t count_logs(const ExitRecord& record) {
   return record.ends.replicas.size() + record.ends.witnesses.size();
+}
+
+// Returns true if `earlier` has the last records of a replica that `writer` was still restoring.
+bool has_missing_tail(FileSystem& files, Incarnation earlier, Incarnation writer,
+                      const LogEnds& ends) {
+  return std::ranges::any_of(ends.replicas, [&](const auto& entry) {
+    const auto has_records = [&](Incarnation process) {
+      const auto tail = read_mirrored_tail(files, process, entry.first, entry.second.tail);
+      return tail && !tail->piece.records.empty();
+    };
+    return has_records(earlier) && !has_records(writer);
+  });
 }
 
 }  // namespace
@@ -97,6 +110,12 @@ VoterState recover_mirrored_state(const ActorContext& context, VoterState saved)
   if (count_logs(mirrored) == 0) {
     return record.incarnations.empty() ? saved : state;
   }
+  // The files of the others are then removed, so that a crash loop does not fill shared memory.
+  const Member* voter = find_voter(view, context.self.node);
+  std::erase_if(record.incarnations, [&](Incarnation earlier) {
+    return (voter == nullptr || voter->incarnation != earlier) &&
+           !has_missing_tail(*context.shared_memory, earlier, writer, mirrored.ends);
+  });
   mirrored.incarnations.insert(mirrored.incarnations.begin(), record.incarnations.begin(),
                                record.incarnations.end());
   record = std::move(mirrored);

@@ -296,6 +296,22 @@ TEST_P(MirrorScenarioTest, OfflineGroupReturnsAfterDiskErrorsDuringARestore) {
   wait_until("the return", [&] { return !get_view().get_group(kA).is_offline() && is_live(kB); });
 }
 
+TEST_P(MirrorScenarioTest, CrashLoopOfALearnerLeavesNoFilesBehind) {
+  start_cluster();
+  cut_power({kB});
+  wait_until_removed({kB});
+  intercept_frames<StreamAck>(FrameAction::kBreak, [](const FrameEvent& event, const auto&) {
+    return event.sender.node == kB;
+  });
+  for (int count = 0; count < 8; ++count) {
+    start_nodes({kB});
+    run_for(300ms);
+    crash_nodes({kB});
+  }
+  // The last process and at most two predecessors each have the votes and one worker's logs.
+  EXPECT_LE(get_memory(kB).get_image().size(), 6);
+}
+
 class WitnessMirrorScenarioTest : public MirrorScenarioTest {
  protected:
   // Only the mirrors of the witnesses have the returned write.
