@@ -6,6 +6,7 @@
 #include <atomic>
 #include <sstream>
 
+#include "common/buffer.h"
 #include "gateway/memory_growth.h"
 #include "gateway/sql_error.h"
 #include "io/poller.h"

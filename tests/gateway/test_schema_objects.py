@@ -136,10 +136,10 @@ def test_regular_expressions(routines):
         r"substring('a49b' FROM '[[:digit:]]+'), substring('a49' FROM 'a(\d+?)')",
         "regexp_match('a:1@b', '^a:(.*?)@(.*)$'), regexp_replace('<a><b>', '<.*?>', '-')",
         "regexp_like('a', 'A', 'i')", "'a' ~ '('", "'a' ~ '[b-a]'", "1 ~ '1'")])
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="lazy"):
-        routines.gateway.execute("SELECT regexp_match('a:1@b', 'a:(.*?)@(.*)')")
+    routines.compare_statements("SELECT regexp_match('a:1@b', 'a:(.*?)@(.*)')",
+                                r"SELECT repeat('a', 99) ~ '^(a*)*\1(a*)*b'")
     with pytest.raises(psycopg.errors.InvalidRegularExpression):
-        routines.gateway.execute(r"SELECT repeat('a', 99) ~ '^(a*)*\1(a*)*b'")
+        routines.gateway.execute(r"SELECT repeat('a', 200) || 'bc' ~ '^(a*)(a*)(a*)(.)\4'")
 
 
 def test_collecting_aggregates_and_distinct_on(routines):

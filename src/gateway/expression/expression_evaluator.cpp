@@ -16,6 +16,7 @@ namespace tessdb::gateway {
 namespace {
 
 constexpr std::size_t kRandomIdSize = 16;
+constexpr std::size_t kStepsPerYield = 4096;  // Here each byte of an operand is a step.
 
 bool is_true(ValueView value) { return !value.is_null() && value.get_bool(); }
 
@@ -247,6 +248,11 @@ ValueView ExpressionEvaluator::keep_value(ValueView value) {
 
 void ExpressionEvaluator::consume_steps(std::size_t byte_count) {
   step_count_ += 1 + byte_count / kOperandBytesPerStep;
+  unyielded_step_count_ += 1 + byte_count;
+  if (unyielded_step_count_ > kStepsPerYield) {
+    unyielded_step_count_ = 0;
+    session_.yield_if_due();
+  }
   if (step_count_ > kMaxEvaluationStepCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded,
                    "an expression needs more than {} evaluation steps", kMaxEvaluationStepCount);

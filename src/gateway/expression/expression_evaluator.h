@@ -33,6 +33,8 @@ class SessionContext {
   virtual Value call_session_function(SessionFunction function, ValueView argument);
   // Lets other sessions run, and throws if the statement is cancelled.
   virtual void yield_periodically() {}
+  // Likewise after work that may have taken long.
+  virtual void yield_if_due() {}
   virtual void take_advisory_lock(std::uint64_t /*key*/) {}
   // Returns the first of `count` consecutive values.
   virtual std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
@@ -98,6 +100,7 @@ class ExpressionEvaluator {
   RowView row_;
   ScratchArena arena_;
   std::size_t step_count_ = 0;
+  std::size_t unyielded_step_count_ = 0;  // Of all expressions.
   std::size_t expected_row_count_ = 1;
   std::map<const SqlExpression*, ElementSet> element_sets_;
   std::map<std::uint64_t, SequenceRange> sequence_ranges_;  // By SqlExpression::call_id.

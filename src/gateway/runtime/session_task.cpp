@@ -1,5 +1,6 @@
 #include "gateway/runtime/session_task.h"
 
+#include "common/ids.h"
 #include "gateway/memory_growth.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/process_memory.h"

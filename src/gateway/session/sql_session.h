@@ -104,6 +104,7 @@ class SqlSession final : public SessionContext {
   [[nodiscard]] SessionSettings& get_settings() { return settings_; }
   FormatContext get_format_context() override;
   void yield_periodically() override { task_.yield_periodically(); }
+  void yield_if_due() override { task_.yield_if_due(); }
   Timestamp read_cluster_clock() override { return cluster_.client.get_cluster_time(); }
 
  private:

@@ -4,7 +4,6 @@ The gateway uses Perl's rule unless the pattern has `|` and no `(?`. So `^(?:0|0
 of an international prefix, and a prefix list yields the wrong country code. Some escapes have their
 meaning in Perl too. The control uses capturing groups, for which the rule is right.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 
