@@ -48,6 +48,8 @@ QUERIES = [
     f"SELECT repeat_value(n) FROM {NUMBERS} ORDER BY n DESC @L",
     f"SELECT x FROM {NUMBERS}, LATERAL repeat_value(n) x WHERE n <> @K @L",
     f"SELECT * FROM (SELECT @V FROM {NUMBERS}) s (x) @L",
+    f"SELECT * FROM (SELECT n, @F FROM {NUMBERS} @L) s (id, x) WHERE id % 2 = 1 AND x <> @K",
+    f"SELECT * FROM (SELECT n, @F FROM {NUMBERS} UNION ALL SELECT 2, trace(0, 9)) s WHERE n > @K",
     f"WITH s (x) AS (SELECT @F FROM {NUMBERS}), t AS (SELECT trace(0, x) FROM s) TABLE t @L",
     f"SELECT @F FROM {NUMBERS} UNION ALL SELECT @F FROM {NUMBERS} @L",
     f"SELECT @F FROM {NUMBERS} UNION SELECT @F FROM {NUMBERS} ORDER BY 1 @L",

@@ -24,3 +24,26 @@ def test_random_queries_make_the_calls_of_postgres(routines, seed):
     statements = EffectGenerator(generator)
     for _ in range(250):
         compare_on_random_path(routines, generator, statements.make_query())
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("seed", list_seeds(3))
+def test_random_writes_run_the_triggers_of_postgres(routines, seed):
+    generator = random.Random(seed)
+    routines.define(SCHEMA)
+    statements = EffectGenerator(generator)
+    routines.accepts_error_of_any_row = True
+    for round_number in range(8):
+        object_count = len(routines.objects)
+        if round_number > 0:
+            triggers = statements.make_triggers(f"trigger{round_number}")
+            print(triggers)
+            routines.define(triggers)
+        for _ in range(25):
+            compare_on_random_path(routines, generator, statements.make_write())
+        for _ in range(3):
+            routines.compare_copy("item (id, plan_id, amount)", statements.make_copy_data())
+            routines.compare_statements(*READS)
+        routines.compare_statements(
+            *[f"DROP FUNCTION {name} CASCADE" for _, name in routines.objects[object_count:]],
+            "DELETE FROM item WHERE id > 6")

@@ -124,3 +124,23 @@ def test_refused_begin_starts_no_block(connection):
     replies = exchange_messages(connection, [make_query("BEGIN READ ONLY, DEFERRABLE")])
     assert [kind for kind, _ in replies] == [b"E", b"Z"] and replies[-1][1] == b"I"
     assert connection.execute("DELETE FROM account").rowcount == 2
+
+
+def define_functions(compare):
+    compare.create_tables(
+        "CREATE OR REPLACE FUNCTION remove_id(int) RETURNS int LANGUAGE sql AS "
+        "'DELETE FROM t WHERE id = $1 RETURNING id'",
+        "CREATE OR REPLACE FUNCTION double_id(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 2'")
+
+
+@pytest.mark.parametrize("prefix", [[], ["BEGIN"]])
+def test_row_limit_stops_the_calls_of_a_query(compare, compare_replies, prefix):
+    define_functions(compare)
+    query = [make_parse("SELECT remove_id(id) FROM t ORDER BY id"), make_bind()]
+    compare_replies(*prefix, [*query, *fetch_rows(2, "")], READ_ROWS, "COMMIT", READ_ROWS)
+
+
+def test_rows_of_a_query_with_a_function_are_those_at_the_bind(compare, compare_replies):
+    define_functions(compare)
+    compare_replies("BEGIN", open_portal("SELECT double_id(id) FROM t ORDER BY id"),
+                    "DELETE FROM t", fetch_rows(1), fetch_rows(), "COMMIT")

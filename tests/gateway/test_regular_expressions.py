@@ -7,7 +7,8 @@ import pytest
 from differential_seeds import list_seeds
 
 ATOMS = list("aaabbbc. ") + [
-    "[ab]", "[^a]", r"\w", r"\W", r"[\d\s]", "[[:upper:]b-c]", "é", r"\u0061", r"\x62", r"\143", r"\.", "[]a-]"]
+    "[ab]", "[^a]", r"\w", r"\W", r"[\d\s]", "[[:upper:]b-c]", "é", r"\u0061", r"\x62",
+    r"\143", r"\.", "[]a-]"]
 CONSTRAINTS = ["^", "$", r"\y", r"\Y", r"\m", r"\M", r"\A", r"\Z"]
 GREEDY_QUANTIFIERS = ["*", "+", "?", "{2}", "{0,2}", "{1,}", "{1,2}"]
 QUANTIFIERS = [""] * 20 + GREEDY_QUANTIFIERS * 2 + [text + "?" for text in GREEDY_QUANTIFIERS]
@@ -44,9 +45,10 @@ def test_random_patterns_match_postgres(compare, seed):
 
 def test_syntax_and_back_references_match_postgres(compare):
     for pattern in (
-            r"^(?:0|00)", r"(?:a|ab|abb)(b*)", r"(\w)\1", r"^(a*)*\1(a*)*c", r"(a|b)\1+", r"(a+)b*\1",
-            r"(?:(a)\1|(b)\2)+", r"(x)?\1", "(?i)AB", "(?x) a b # c", "(?n)^b.*", "(?w)b$", "a(?#x)b",
-            "a{,2}", "a{0}b", "()", "a|", "[[.a.]]", r"\101", r"\cJ", "[[:<:]]b",
+            r"^(?:0|00)", r"(?:a|ab|abb)(b*)", r"(\w)\1", r"^(a*)*\1(a*)*c", r"(a|b)\1+",
+            r"(a+)b*\1", r"(?:(a)\1|(b)\2)+", r"(x)?\1", "(?i)AB", "(?x) a b # c", "(?n)^b.*",
+            "(?w)b$", "a(?#x)b", "a{,2}", "a{0}b", "()", "a|", "[[.a.]]", r"\101",
+            r"\cJ", "[[:<:]]b",
             "a{2,1}", "a{256}", "a**", "*", "^*", "(", ")", "[a", "[a-c-e]", r"[\d-z]", "[[:x:]]",
             r"\q", "\\", r"\1", r"(a\1)", "(?z)", r"\u12"):
         for text in ("0044", "aabbaa", "abb\nbA"):

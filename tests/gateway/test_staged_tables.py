@@ -99,3 +99,15 @@ def test_write_role_cannot_change_a_lease(cluster):
             input=f"shard,name,renewal_count,period_count\n0,{name},0,0\n",
             env=os.environ | {"TESSDB_USER": "writer", "TESSDB_PASSWORD": password})
     assert "role" in result.stderr, result.stdout
+
+
+def test_staged_copy_takes_defaults_from_a_named_sequence(connect):
+    connection = connect()
+    connection.execute("CREATE SEQUENCE serial_number")
+    connection.execute(
+        "CREATE TABLE t (number bigint PRIMARY KEY DEFAULT nextval('serial_number'), data text)")
+    connection.execute("BEGIN; TRUNCATE t")
+    with connection.cursor().copy("COPY t (data) FROM STDIN") as copy:
+        copy.write("a\nb\n")
+    connection.execute("COMMIT")
+    assert connection.execute("SELECT count(DISTINCT number) FROM t").fetchone() == (2,)

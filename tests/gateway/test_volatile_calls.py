@@ -37,9 +37,11 @@ CREATE FUNCTION count_wallets() RETURNS int LANGUAGE sql AS 'SELECT count(*)::in
      "UPDATE wallet SET note = reject(1) WHERE id = 1"],
     ["SELECT pay(1) UNION ALL SELECT pay(2) LIMIT 1",
      "WITH p AS (SELECT pay(n) FROM generate_series(3, 5) n) SELECT * FROM p LIMIT 2",
+     "SELECT * FROM (SELECT id, pay(id) FROM wallet) s WHERE id = 6",
      "SELECT w.id FROM wallet w JOIN kind k ON k.id = kind AND name = 'b', LATERAL pay(w.id)"],
     ["INSERT INTO wallet (id, note) VALUES (7, count_wallets()), (8, count_wallets())",
      "INSERT INTO wallet (id, note) SELECT n, count_wallets() FROM generate_series(10, 12) n",
+     "INSERT INTO wallet (id, note) VALUES (20, count_wallets()), (20, count_wallets())",
      "INSERT INTO wallet (id) VALUES (21), (22) RETURNING count_wallets()"],
 ], ids=["sorted", "repeated", "unreached", "limited", "earlier_rows"])
 def test_calls_match_postgres(routines, statements):

@@ -122,7 +122,7 @@ class PlanExecutor final : public RowFunctionRunner {
   PlanExecutor(const PlanExecutor&) = delete;
   ~PlanExecutor() override { context_.evaluator.set_function_runner(nullptr); }
 
-  std::uint64_t run_queries(RowSink sink) {
+  std::uint64_t run_queries(RowSink sink, std::uint64_t row_limit = UINT64_MAX) {
     std::size_t result_bytes = 0;
     for (const Query& query : std::span(plan_.queries).first(plan_.queries.size() - 1)) {
       RowBuffer rows(query.output.columns.size());
@@ -140,7 +140,7 @@ class PlanExecutor final : public RowFunctionRunner {
       results_.push_back(std::move(rows));
       context_.transaction.finish_query();
     }
-    const std::uint64_t row_count = run_query(plan_.get_main_query(), sink);
+    const std::uint64_t row_count = run_query(plan_.get_main_query(), sink, row_limit);
     triggers_.run_calls(context_);
     return row_count;
   }
@@ -230,8 +230,11 @@ class PlanExecutor final : public RowFunctionRunner {
     check_buffer_size(rows.get_byte_count(), subject, context_.transaction.get_buffer_limit());
   }
 
-  std::uint64_t run_query(const Query& query, RowSink sink) {
+  std::uint64_t run_query(const Query& query, RowSink sink, std::uint64_t row_limit = UINT64_MAX) {
     RowPipeline pipeline(query, context_.evaluator, sink);
+    if (!query.write) {
+      pipeline.restrict_row_count(row_limit);
+    }
     RowBuffer rows(query.row_width);
     if (!pipeline.is_complete() && context_.evaluator.check_predicates(query.filter, {})) {
       std::vector<ValueView> row(query.row_width);
@@ -474,6 +477,11 @@ bool is_single_read(const Plan& plan, const ExecutionContext& context) {
 }
 
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink) {
+  return execute_limited_plan(plan, context, sink, UINT64_MAX);
+}
+
+std::uint64_t execute_limited_plan(const Plan& plan, const ExecutionContext& context, RowSink sink,
+                                   std::uint64_t row_limit) {
   const bool has_write = plan.has_write();
   if (has_write) {
     context.transaction.record_write_statement();
@@ -487,14 +495,15 @@ std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, Ro
   const auto size_guard = context.transaction.set_statement_size(has_write ? StatementSize::kBounded
                                                                            : StatementSize::kAny);
   if (!plan.may_write() && !plan.locks_rows() && !plan.has_subqueries) {
-    return PlanExecutor(plan, context).run_queries(sink);
+    return PlanExecutor(plan, context).run_queries(sink, row_limit);
   }
   // The statement can start again as long as the client has none of its rows.
   RowBuffer rows(plan.get_main_query().output.columns.size());
-  const std::uint64_t row_count = PlanExecutor(plan, context).run_queries([&](RowView row) {
+  const auto keep_row = [&](RowView row) {
     rows.add_row(row);
     check_buffer_size(rows.get_byte_count(), "the result", context.transaction.get_buffer_limit());
-  });
+  };
+  const std::uint64_t row_count = PlanExecutor(plan, context).run_queries(keep_row, row_limit);
   if (plan.may_write() && context.ends_transaction) {
     context.transaction.commit();
   }

@@ -21,10 +21,13 @@ class RoutineCaller {
 // and without a key it scans a snapshot.
 bool is_single_read(const Plan& plan, const ExecutionContext& context);
 
-// Both return the number of returned or written rows. Errors throw SqlError.
+// These return the number of returned or written rows. Errors throw SqlError.
 
 // If the plan writes and ends its transaction, it commits before it passes a row to `sink`.
 std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, RowSink sink);
+// A SELECT may stop after `row_limit` rows.
+std::uint64_t execute_limited_plan(const Plan& plan, const ExecutionContext& context, RowSink sink,
+                                   std::uint64_t row_limit);
 // Runs the plan of COPY FROM. `read_record` returns the fields of the next record, which must stay
 // valid until its next call, or null.
 std::uint64_t execute_copy_plan(const Plan& plan, const ExecutionContext& context,

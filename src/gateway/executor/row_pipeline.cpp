@@ -93,7 +93,7 @@ void RowPipeline::compute_value(std::size_t index, RowView row) {
 }
 
 void RowPipeline::project_row(RowView row) {
-  if (is_complete()) {
+  if (is_complete() || !evaluator_.check_predicates(plan_.outer_filter, row)) {
     return;
   }
   row = sort_row_.extend_row(row, plan_.sort_stages, evaluator_);

@@ -14,6 +14,8 @@ class RowPipeline {
 
   RowPipeline(const Query& query, ExpressionEvaluator& evaluator, RowSink sink);
 
+  // Acts as a further LIMIT. Precondition: no row has been added.
+  void restrict_row_count(std::uint64_t row_limit) { limit_ = std::min(limit_, row_limit); }
   // For OutputPlan::postpones_last_source.
   void set_row_expander(RowExpander expander) { expander_ = std::move(expander); }
 

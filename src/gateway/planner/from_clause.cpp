@@ -3,6 +3,7 @@
 #include "gateway/catalog/system_views.h"
 #include "gateway/expression/row_function.h"
 #include "gateway/expression/scalar_functions.h"
+#include "gateway/planner/subquery_filter.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -406,6 +407,9 @@ void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_l
       throw SqlError(sqlstate::kUndefinedTable, "the ON clause refers to a table outside its join");
     }
     item.conjuncts.push_back(conjunct);
+    if (conjunct->sources == item.bit) {
+      push_into_subquery(conjunct, item.source);
+    }
     const AccessPath* access = item.builder ? &item.builder->result.access : nullptr;
     if (access != nullptr && std::ranges::count(access->implied_conjuncts, conjunct) > 0) {
       continue;

@@ -25,6 +25,9 @@ struct OutputPlan {
   std::vector<Aggregate> aggregates;
   ExpressionList group_filter;  // HAVING.
   std::vector<WindowCall> windows;
+  // Conditions of an outer query, which tests them again. They keep `values` from having effects
+  // for rows that it discards.
+  ExpressionList outer_filter;
   bool is_distinct = false;
   std::vector<std::size_t> distinct_keys;  // The indexes of the values of DISTINCT ON.
   std::vector<SortKey> sort_keys;
@@ -113,8 +116,9 @@ struct Plan {
 
   std::vector<Query> queries;  // They run in this order.
   std::vector<SqlTablePointer>
-      tables;              // With those of subqueries, but not those that routines access.
-  Grants required_grants;  // On tables; likewise.
+      tables;  // With those of subqueries, but not those that routines access.
+  std::vector<SqlTablePointer> sequences;  // Those of `tables` that only provide values.
+  Grants required_grants;                  // On tables; likewise.
   bool has_subqueries = false;
   bool has_locking_subquery = false;
   bool calls_routines = false;

@@ -72,6 +72,10 @@ void PlanningState::plan_queries(const ParseNode& statement, std::uint32_t row_l
   if (allows_range_writes()) {
     plan.add_fallback(AccessPolicy::kRangeWrite);
   }
+  // The sequence of a serial column stands for its table, which a query may also read.
+  std::erase_if(plan.sequences, [&](const SqlTablePointer& table) {
+    return plan.has_subqueries || std::ranges::count(plan.tables, table) > 0;
+  });
   std::ranges::sort(dependencies_);
   std::ranges::unique_copy(dependencies_, std::back_inserter(plan.tables));
 }

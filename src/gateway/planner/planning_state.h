@@ -30,6 +30,7 @@ class PlanningState final : public SubqueryPlanner {
   void record_routine_call() override { plan.calls_routines = true; }
   void record_sequence_use(const SqlTablePointer& sequence) override {
     dependencies_.push_back(sequence);
+    plan.sequences.push_back(sequence);
     require_grant(Privilege::kUpdate, {sequence});
   }
 

@@ -109,7 +109,7 @@ ExpressionPointer QueryPlanner::translate_set_function(const ParseNode& node) {
   if (std::exchange(has_set_function_, true) || call->row_function->columns.size() > 1) {
     throw_unsupported("more than one set in the select list");
   }
-  const ExpressionPointer value = from_.add_call(call, true)[0].value;
+  ExpressionPointer value = from_.add_call(call, true)[0].value;
   set_source_ = value->sources == 1 ? 0 : value->sources;  // The first source follows no other.
   return value;
 }

@@ -53,6 +53,7 @@ class QueryPlanner {
   void translate_inserted_rows(const ParseNode& statement, const SqlTable& table);
   void add_inserted_row(const SqlTable& table, const std::vector<std::uint16_t>& columns,
                         const ExpressionList& values);
+  ExpressionPointer translate_default(const SqlTable& table, std::uint16_t column_index);
   void add_insertion_stages(TableOperationBuilder& builder);
   void translate_conflict_clause(const ParseNode& clause, TableOperationBuilder& builder);
   // Returns the assignments after the triggers, with those of generated columns.

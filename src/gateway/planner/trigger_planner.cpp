@@ -38,8 +38,7 @@ ExpressionPointer test_difference(const ExpressionPointer& left, const Expressio
     return make_literal(false, kBool);
   }
   const SqlType& type = left->type;
-  const ExpressionPointer has_other_encoding =
-      make_operator(Opcode::kIsDistinct, kBool, {left, right});
+  ExpressionPointer has_other_encoding = make_operator(Opcode::kIsDistinct, kBool, {left, right});
   if (type == kInterval) {
     return make_operator(Opcode::kIsDistinct, kBool, {get_sort_value(left), get_sort_value(right)});
   }
@@ -195,6 +194,7 @@ bool TriggerPlanner::inline_trigger(const Trigger& trigger, const std::vector<Tr
   }
   state_.plan.required_grants.insert(plan.required_grants.begin(), plan.required_grants.end());
   std::ranges::copy(state.get_dependencies(), std::back_inserter(state_.get_dependencies()));
+  std::ranges::copy(plan.sequences, std::back_inserter(state_.plan.sequences));
   std::ranges::move(new_stages, std::back_inserter(stages));
   rows = std::move(changed_rows);
   return true;

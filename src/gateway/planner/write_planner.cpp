@@ -248,10 +248,19 @@ void QueryPlanner::add_inserted_row(const SqlTable& table,
   }
   for (std::size_t index = 0; index < row.size(); ++index) {
     if (!row[index] && !defaults_[index]) {
-      defaults_[index] = translator_.make_default(table, index);
+      defaults_[index] = translate_default(table, index);
     }
     row[index] = row[index] ? row[index] : defaults_[index];
   }
+}
+
+// The sequence of a column needs no privilege.
+ExpressionPointer QueryPlanner::translate_default(const SqlTable& table,
+                                                  std::uint16_t column_index) {
+  Grants required_grants = state_.plan.required_grants;
+  ExpressionPointer value = translator_.make_default(table, column_index);
+  state_.plan.required_grants = std::move(required_grants);
+  return value;
 }
 
 void QueryPlanner::add_insertion_stages(TableOperationBuilder& builder) {
@@ -397,7 +406,7 @@ void QueryPlanner::assign_targets(const std::vector<ParseNode>& targets, const S
       throw_unsupported(kReferencedUpdateFeature);
     }
     row[column_index] = is_default(node)
-                            ? translator_.make_default(table, column_index)
+                            ? translate_default(table, column_index)
                             : translator_.convert_for_column(translator_.translate_node(node),
                                                              table.columns[column_index]);
     triggers_.add_updated_column(column_index);

@@ -165,7 +165,7 @@ void QueryProtocol::handle_bind(ByteView payload) {
     check_session_size(name.size() + portal.byte_count);
   }
   if (const auto& plan = portal.statement->plan;
-      plan && is_plannable(portal.statement->node) && !plan->may_write()) {
+      plan && is_plannable(portal.statement->node) && !plan->has_write()) {
     unstarted_query_ = name;
   }
   portals_.insert_or_assign(name, std::make_shared<Portal>(std::move(portal)));
@@ -252,18 +252,41 @@ void QueryProtocol::handle_execute(WireReader reader) {
   if (portal->prefetch_error) {
     throw SqlError(*portal->prefetch_error);
   }
-  fetch_rows(*portal, row_limit > 0 ? row_limit : UINT64_MAX);
+  fetch_rows(*portal, row_limit > 0 ? row_limit : UINT64_MAX, name.empty());
   portal->is_executable = portal->statement->columns.has_value();
 }
 
-void QueryProtocol::fetch_rows(Portal& portal, std::uint64_t row_limit) {
+bool QueryProtocol::has_effects_for_each_row(const SqlStatement& statement) {
+  const Plan* plan = statement.plan.get();
+  return plan != nullptr && is_plannable(statement.node) && !plan->is_sole_call &&
+         !plan->get_main_query().write && !plan->get_main_query().sources.empty() &&
+         (plan->get_main_query().lock_wait == LockWait::kSkip ||
+          (plan->calls_routines && session_.can_write(statement)));
+}
+
+std::uint64_t QueryProtocol::get_row_limit() const {
+  const Portal& portal = *running_portal_;
+  return portal.is_last_execute || portal.is_truncated ? portal.row_quota : UINT64_MAX;
+}
+
+void QueryProtocol::fetch_rows(Portal& portal, std::uint64_t row_limit, bool is_unnamed) {
+  if (portal.is_truncated) {
+    throw_unsupported(
+        "continuing the unnamed portal of a query that writes or has SKIP LOCKED after a Sync",
+        "Name the portal, or send Flush instead of Sync.");
+  }
   portal.row_quota = row_limit;
   if (!portal.has_started) {
     // A client must send Sync or Flush before it can expect an answer, so this wait ends. But COPY
     // FROM answers at once, and ignores a Sync before the end of its data.
     const ParseNode& node = portal.statement->node;
     const bool receives_data = node.get_type() == "CopyStmt" && node["is_from"];
-    run_portal(portal, !receives_data && stream_.peek_message().type == frontend::kSync);
+    const bool ends_batch = !receives_data && stream_.peek_message().type == frontend::kSync;
+    // That is how drivers ask for only the first rows. The executor cannot suspend a query.
+    portal.is_truncated = ends_batch && is_unnamed && row_limit != UINT64_MAX &&
+                          has_effects_for_each_row(*portal.statement);
+    run_portal(portal, ends_batch);
+    portal.is_truncated &= portal.row_quota == 0;
   }
   for (; portal.row_quota > 0 && !portal.waiting_rows.empty(); --portal.row_quota) {
     output_.append(portal.waiting_rows.front());
@@ -345,7 +368,8 @@ void QueryProtocol::prefetch_unstarted_query(char next_message_type) {
   const auto entry = portals_.find(*std::exchange(unstarted_query_, std::nullopt));
   const bool ends_transaction =
       next_message_type == frontend::kSync && session_.get_state() == SqlSession::State::kIdle;
-  if (entry == portals_.end() || entry->second->has_started || ends_transaction) {
+  if (entry == portals_.end() || entry->second->has_started || ends_transaction ||
+      session_.can_write(*entry->second->statement)) {
     return;
   }
   Portal& portal = *entry->second;

@@ -40,7 +40,9 @@ class QueryProtocol final : private StatementChannel {
     std::optional<std::string> command_tag{};  // Set once the statement has run.
     std::optional<SqlError> prefetch_error{};  // The first Execute reports it.
     bool has_started = false;
-    bool is_last_execute = false;        // The next message is a Sync that closes the portal.
+    bool is_last_execute = false;  // The next message is a Sync that closes the portal.
+    bool is_truncated =
+        false;  // Its query has stopped at the first row limit, and cannot continue.
     bool is_executable = true;           // False after an error, or after a statement without rows.
     std::uint64_t savepoint_number = 0;  // Of the last savepoint that was created before the Bind.
     std::size_t byte_count = 0;
@@ -62,12 +64,14 @@ class QueryProtocol final : private StatementChannel {
   void check_session_size(std::size_t added_bytes) const;
   void check_describable(const SqlStatement& statement) const;
   void prefetch_unstarted_query(char next_message_type);
-  void fetch_rows(Portal& portal, std::uint64_t row_limit);
+  void fetch_rows(Portal& portal, std::uint64_t row_limit, bool is_unnamed);
+  bool has_effects_for_each_row(const SqlStatement& statement);
   void run_portal(Portal& portal, bool ends_batch);
   void send_description(Portal& portal);
   void send_copy_response(char type, std::size_t column_count);
 
   const std::vector<Value>& update_parameters() override;
+  [[nodiscard]] std::uint64_t get_row_limit() const override;
   void send_row(std::span<const ValueView> row) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
   void begin_copy_in(std::size_t column_count) override;

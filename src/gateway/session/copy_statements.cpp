@@ -49,8 +49,8 @@ std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
     const Plan& plan = *invocation.statement.plan;
     return savepoints_.empty() &&
            (staged_tables_ ||
-            (get_transaction().is_empty() && !get_transaction().has_id() &&
-             plan.tables.size() == 1 && is_table_empty(*plan.tables[0], cluster_, task_)));
+            (get_transaction().is_empty() && !get_transaction().has_id() && !plan.calls_routines &&
+             is_table_empty(*plan.tables[0], cluster_, task_)));
   };
   if (reader.can_rewind() || !can_stage()) {
     const std::size_t line_count = reader.count_lines();

@@ -147,6 +147,13 @@ std::string SqlSession::execute_statement(SqlStatement& statement,
   return execute_utility(invocation);
 }
 
+bool SqlSession::can_write(const SqlStatement& statement) {
+  return statement.plan->has_write() ||
+         (statement.plan->calls_routines &&
+          cluster_.write_analysis->can_reach_write(
+              statement.tree->get_statement_sql(statement.node), cluster_.schema));
+}
+
 std::string SqlSession::prefetch_query(SqlStatement& statement,
                                        const std::vector<Value>& parameters,
                                        StatementChannel& channel) {
@@ -228,10 +235,14 @@ std::shared_ptr<const Plan> SqlSession::build_plan(const SqlStatement& statement
     }
   }
   std::shared_ptr<const Plan> plan = plan_with_schema(staged_tables_->make_schema());
+  if (plan->calls_routines) {
+    throw_unsupported("a function or a FOREIGN KEY in a transaction with TRUNCATE or a large COPY");
+  }
   for (const SqlTablePointer& table : plan->tables) {
-    if (table == cluster_.schema.get_object_table()) {
-      throw_unsupported(
-          "a function or a FOREIGN KEY in a transaction with TRUNCATE or a large COPY");
+    // Neither a definition nor a sequence has rows that the transaction could access.
+    if (table == cluster_.schema.get_object_table() ||
+        std::ranges::count(plan->sequences, table) > 0) {
+      continue;
     }
     if (!staged_tables_->is_staged(*table)) {
       throw_unsupported(fmt::format(
@@ -514,7 +525,11 @@ std::string SqlSession::execute_query(const Invocation& invocation) {
       invocation, [&](RowView row) { invocation.channel.send_row(row); },
       [&](const Plan& plan, const ExecutionContext& context, RowSink sink) {
         context.evaluator.set_parameters(invocation.channel.update_parameters());
-        return execute_plan(plan, context, sink);
+        const std::uint64_t row_limit = invocation.channel.get_row_limit();
+        if (row_limit != UINT64_MAX) {
+          history_.invalidate_later();  // A repetition would compute all rows.
+        }
+        return execute_limited_plan(plan, context, sink, row_limit);
       });
   if (const std::string_view type = invocation.statement.node.get_type();
       type == "CallStmt" || type == "DoStmt") {

@@ -34,6 +34,8 @@ class StatementChannel {
 
   // Returns the parameters, parsed again if the statement's `parameter_types` have changed.
   virtual const std::vector<Value>& update_parameters() = 0;
+  // Returns the most rows of a query that the client can still fetch.
+  [[nodiscard]] virtual std::uint64_t get_row_limit() const = 0;
   // `row` has the statement's `columns`.
   virtual void send_row(std::span<const ValueView> row) = 0;
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
@@ -102,6 +104,8 @@ class SqlSession final : public SessionContext {
   // The savepoints of a session are numbered from 1.
   [[nodiscard]] std::uint64_t get_last_savepoint_number() const { return last_savepoint_number_; }
   [[nodiscard]] SessionSettings& get_settings() { return settings_; }
+  // Returns true if a planned statement or one of its functions has a write.
+  bool can_write(const SqlStatement& statement);
   FormatContext get_format_context() override;
   void yield_periodically() override { task_.yield_periodically(); }
   void yield_if_due() override { task_.yield_if_due(); }

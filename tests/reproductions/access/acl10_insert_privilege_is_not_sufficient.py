@@ -4,7 +4,6 @@ A user with INSERT writes two tables. One has DEFAULT nextval of a named sequenc
 a serial column. The other has a SECURITY DEFINER BEFORE trigger that reads a tariff. Control: a
 serial column, and an AFTER trigger.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user
 from reproductions.common import run_reproduction, start_cluster

@@ -2,7 +2,6 @@
 
 The table has a default from a sequence, and the data has 260 MB. Control: a serial column instead.
 """
-# Known issue: expected to fail.
 
 import psycopg
 

@@ -3,7 +3,6 @@
 asyncpg's fetchval and JDBC's setMaxRows(1) send an Execute with the row limit 1. The query redeems
 a voucher. `--postgres` runs it on PostgreSQL 15. Control: the query has LIMIT 1.
 """
-# Known issue: expected to fail.
 
 import asyncio
 import contextlib

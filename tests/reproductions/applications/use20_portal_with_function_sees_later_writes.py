@@ -4,7 +4,6 @@ asyncpg opens a cursor over the usage counters, the same block resets them, and 
 fetched. The function is IMMUTABLE and only multiplies. `--postgres` runs it on PostgreSQL 15.
 Control: the query has the product in place of the call.
 """
-# Known issue: expected to fail.
 
 import asyncio
 import contextlib
