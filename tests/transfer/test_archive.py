@@ -220,12 +220,15 @@ def test_archive_continues_after_a_gap_and_removes_what_is_past_its_retention(st
 def test_archive_removes_only_its_own_files(source, tmp_path):
     directory = tmp_path / "archive"
     create_numbers(source)
-    update_archive(source, directory)
+    subscription = update_archive(source, directory)["subscription"]
     expired_path, = directory.glob("backup-*")
     kept_names = {"backup-20270110.1530", "changes-1.1", "index.before", "backup-2.7.partial-1"}
     for name in (*kept_names, "backup-next.partial-a1b2c3", "index.partial-a1b2c3"):
         (directory / name).write_text(name)
-    update_archive(source, directory, "--retention", "1us", "--backup-interval", "1us")
+    source.run_command("subscription", "drop", subscription)  # The gap needs a new backup.
+    update_archive(source, directory)
+    insert_number(source, 1)
+    update_archive(source, directory, "--retention", "1us")
     assert not expired_path.exists()
     expired_path.write_text("returned from a tape")
     update_archive(source, directory)
