@@ -7,7 +7,7 @@
   if a session of the same gateway has taken the transaction's locks. Neither failure lets the gateway repeat the block.
 - **Rejected:** the version as a value of the `SELECT` itself. For a row that the transaction has inserted it is that of an absent
   row, which other inserts change. All columns instead, which would enlarge the replies of compiled calls.
-- **Open:** a statement of over 16 rows takes no lease, so against other gateways only its selected values are validated. Locks still
-  end after 1 s.
-- **Cost:** one more operation in the commit for each leased row, and one request at the end of a block that only locks.
+- **Open:** locks still end after 1 s, and a statement of over 16 rows takes no lease. It reads its versions in one more request.
+  Beyond 4,096 rows, only the selected values are validated.
+- **Cost:** one more operation in the commit for each locked row, and one request at the end of a block that only locks.
 - **Tests:** `test_write_that_passes_a_row_lock_fails_its_holder` and `test_row_lock_that_another_block_has_taken_fails_its_holder`.

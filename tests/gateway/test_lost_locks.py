@@ -53,6 +53,8 @@ def test_advisory_lock_lasts_until_its_gateway_stops_renewing_it(shared_cluster,
     "SELECT FROM account WHERE id = 1 FOR UPDATE",
     "SELECT FROM account WHERE phone = '+1' FOR UPDATE",
     "SELECT id FROM account ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    f"SELECT FROM account WHERE id IN {tuple(range(30))} FOR UPDATE",
+    "SET LOCAL lock_timeout = '1min'; SELECT FROM account WHERE id = 1 FOR UPDATE",
     "SELECT lock_account(1)"])
 def test_write_that_passes_a_row_lock_fails_its_holder(connection, other, locking_query):
     connection.execute("CREATE OR REPLACE FUNCTION lock_account(key int) RETURNS int LANGUAGE sql "
@@ -96,6 +98,16 @@ def test_lock_timeout_ends_the_wait_for_a_row(connection, connect, sql):
     with pytest.raises(errors.LockNotAvailable):
         connect(options="-c lock_timeout=1").execute(sql)
     connection.execute("UPDATE account SET balance = 5 WHERE id = 1; COMMIT")
+
+
+@pytest.mark.parametrize("condition", ["id = 1", "id IN (1, 2)"])
+def test_lock_timeout_ends_the_wait_for_a_large_statement(connection, other, condition):
+    connection.execute(f"INSERT INTO account (id) SELECT n + 2 FROM {SERIES}")
+    connection.execute("BEGIN; UPDATE account SET balance = 1")
+    with pytest.raises(errors.LockNotAvailable):
+        other.execute("BEGIN; SET LOCAL lock_timeout = 20; "
+                      f"SELECT FROM account WHERE {condition} FOR UPDATE")
+    connection.execute("ROLLBACK")
 
 
 def test_idle_block_ends_at_its_timeout(connection, connect):

@@ -3,12 +3,14 @@
 
 #include "gateway/executor/covering_reads.h"
 #include "gateway/executor/sql_transaction.h"
+#include "io/poller.h"
 
 namespace tessdb::gateway {
 namespace {
 
 // The commit repeats each of them.
-constexpr std::size_t kMaxLockCheckCount = 1024;
+constexpr std::size_t kMaxLockCheckCount = 4096;
+constexpr Duration kLeasePollInterval = 2ms;
 
 }  // namespace
 
@@ -20,8 +22,16 @@ void SqlTransaction::take_advisory_lock(std::uint64_t key) {
 }
 
 Status SqlTransaction::lease_row(Step read, LeaseMode mode) {
-  read.lease_mode = mode;
-  const TransactionResult result = submit_steps({{&read}}, Mode::kDryRun).result;
+  // A request that waits in the cluster has only the timeout of its statement.
+  const bool polls = mode == LeaseMode::kExclusive && task_.has_lock_timeout();
+  read.lease_mode = polls ? LeaseMode::kExclusiveIfFree : mode;
+  const TimePoint start_time = read_clock();
+  TransactionResult result = submit_steps({{&read}}, Mode::kDryRun).result;
+  while (polls && result.get_code() == ErrorCode::kConflict) {
+    task_.check_lock_timeout(start_time);
+    task_.sleep_for(kLeasePollInterval);
+    result = submit_steps({{&read}}, Mode::kDryRun).result;
+  }
   if (result.is_ok()) {
     add_lock_check(std::move(read), result[0]);
   }
@@ -33,6 +43,10 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_leasing_read() {
   const Step& step = *selection.front().step;
   const auto key_end = step.values.begin() + std::ssize(step.table->definition->key_columns);
   Step check = CoveringReadFactory().make_version_read(step.table, {step.values.begin(), key_end});
+  if (task_.has_lock_timeout()) {
+    throw_if_error(lease_row(std::move(check), LeaseMode::kExclusive));
+    return submit_steps(std::move(selection), Mode::kDryRun);
+  }
   check.lease_mode = step.lease_mode;
   check.lock_key = step.lock_key;
   selection.push_back({&check});
@@ -42,6 +56,27 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_leasing_read() {
     add_lock_check(std::move(check), evaluation.result[1]);
   }
   return evaluation;
+}
+
+void SqlTransaction::add_lock_checks(const SqlTablePointer& table, std::vector<PrimaryKey> keys) {
+  keys.resize(std::min(keys.size(), kMaxLockCheckCount - lock_checks_.size()));
+  CoveringReadFactory factory;
+  std::vector<Step> reads;
+  reads.reserve(keys.size());
+  Selection selection;
+  for (PrimaryKey& key : keys) {
+    Step& read = reads.emplace_back(factory.make_version_read(table, std::move(key)));
+    read.lease_mode = LeaseMode::kNone;
+    selection.push_back({&read});
+  }
+  if (selection.empty()) {
+    return;
+  }
+  const TransactionResult result = submit_steps(std::move(selection), Mode::kDryRun).result;
+  throw_if_error(result.get_status());
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    add_lock_check(std::move(reads[index]), result[index]);
+  }
 }
 
 void SqlTransaction::add_lock_check(Step read, const OperationResult& result) {

@@ -290,8 +290,10 @@ class SqlTransaction {
   void record_explicit_lock();
   // `read` is from make_version_read.
   Status lease_row(Step read, LeaseMode mode);
+  // For rows without leases.
+  void add_lock_checks(const SqlTablePointer& table, std::vector<PrimaryKey> keys);
   void add_lock_check(Step read, const OperationResult& result);
-  // Like submit_steps. After require_explicit_locks, it fails if a leased row has been written.
+  // Like submit_steps. After require_explicit_locks, it fails if a locked row has been written.
   Evaluation submit_checked_steps(Selection selection, Mode mode);
   // Makes the first dry run of the transaction, whose only step takes the lease of FOR UPDATE.
   Evaluation evaluate_leasing_read();
@@ -354,7 +356,7 @@ class SqlTransaction {
   std::map<ConflictKey, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
   RowLockTable::HolderPointer
       explicit_holder_;            // Of the first lock that a statement has asked for.
-  std::vector<Step> lock_checks_;  // Of the leased rows. Like the locks, they outlast a restart.
+  std::vector<Step> lock_checks_;  // Of the locked rows. Like the locks, they outlast a restart.
   std::optional<AdvisoryLocks> advisory_locks_;
   std::vector<std::function<void()>> undo_actions_;  // Of the client's statement.
   std::optional<TransactionId> id_;                  // From get_or_create_id.

@@ -68,9 +68,10 @@ class SessionTask {
   [[nodiscard]] SqlError mask_error(const SqlError& error) const;
   // A `timeout` of zero is none.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
+  [[nodiscard]] bool has_lock_timeout() const { return lock_timeout_ != Duration::zero(); }
   // For a wait for a lock that began at `start_time`. The second throws 55P03 after that deadline.
   [[nodiscard]] TimePoint get_lock_deadline(TimePoint start_time) const {
-    return lock_timeout_ == Duration::zero() ? kNever : start_time + lock_timeout_;
+    return has_lock_timeout() ? start_time + lock_timeout_ : kNever;
   }
   void check_lock_timeout(TimePoint start_time) const;
   // Returns zero if the statement has no timeout.
