@@ -75,8 +75,16 @@ def test_lock_of_an_inserted_row_ignores_other_rows(connection, other):
     connection.execute("COMMIT")
 
 
-def test_lock_timeout_ends_the_wait_for_an_advisory_lock(connection, other):
-    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(3)")
+@pytest.mark.parametrize("function", ["pg_advisory_xact_lock", "read_locked_balance"])
+def test_lock_timeout_ends_the_wait_for_an_advisory_lock(connection, other, function):
+    connection.execute("""
+        CREATE OR REPLACE FUNCTION read_locked_balance(key int) RETURNS bigint LANGUAGE plpgsql
+        AS $$ DECLARE found_row account; BEGIN
+          SELECT * INTO found_row FROM account WHERE id = 1;
+          PERFORM pg_advisory_xact_lock(found_row.id + key - 1);
+          RETURN found_row.balance;
+        END $$""")
+    connection.execute(f"BEGIN; SELECT {function}(3)")
     with pytest.raises(errors.LockNotAvailable):
         other.execute("BEGIN; SET LOCAL lock_timeout = 1; SELECT pg_advisory_xact_lock(3)")
     other.execute("ROLLBACK")

@@ -1,12 +1,22 @@
 #include "gateway/routine/write_analysis.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include "gateway/catalog/routine.h"
 #include "gateway/parser/sql_tokens.h"
 
 namespace tessdb::gateway {
+namespace {
+
+constexpr const char* kAdvisoryLockFunction = "pg_advisory_xact_lock";
+
+bool is_object_name(const std::string& name, const SchemaCache& schema) {
+  return schema.find_view(name) != nullptr || !list_routine_object_names(name, schema).empty();
+}
+
+}  // namespace
 
 void WriteAnalysis::add_tokens(const std::string& sql, Summary& summary) {
   std::pmr::monotonic_buffer_resource arena;
@@ -48,28 +58,50 @@ const WriteAnalysis::Summary& WriteAnalysis::summarize_object(const std::string&
   } catch (const SqlError&) {
     summary.has_write = true;  // Only a call reports an invalid definition.
   }
+  std::erase_if(summary.names, [&](const std::string& used) {
+    return used != kAdvisoryLockFunction && !is_object_name(used, schema);
+  });
   return summaries_.emplace(name, std::move(summary)).first->second;
 }
 
-bool WriteAnalysis::can_reach_write(std::string_view sql, const SchemaCache& schema) {
-  if (std::exchange(object_table_, schema.get_object_table()) != schema.get_object_table()) {
+void WriteAnalysis::update_schema(const SchemaCache& schema) {
+  if (object_table_ != schema.get_object_table()) {
+    object_table_ = schema.get_object_table();
     summaries_.clear();
+    has_advisory_locks_ = std::ranges::any_of(schema.get_objects(), [](const auto& object) {
+      return absl::StrContains(absl::AsciiStrToLower(object.second), kAdvisoryLockFunction);
+    });
   }
+}
+
+WriteAnalysis::Summary WriteAnalysis::summarize_statement(std::string_view sql,
+                                                          const SchemaCache& schema) {
   Summary total;
   add_tokens(std::string(sql), total);
   for (std::vector<std::string> pending(total.names.begin(), total.names.end());
-       !pending.empty() && !total.has_write;) {
+       !pending.empty();) {
     const std::string name = std::move(pending.back());
     pending.pop_back();
-    if (schema.find_view(name) == nullptr && list_routine_object_names(name, schema).empty()) {
+    if (!is_object_name(name, schema)) {
       continue;
     }
     const Summary& summary = summarize_object(name, schema);
-    total.has_write = summary.has_write;
+    total.has_write |= summary.has_write;
     std::ranges::copy_if(summary.names, std::back_inserter(pending),
                          [&](const std::string& used) { return total.names.insert(used).second; });
   }
-  return total.has_write;
+  return total;
+}
+
+bool WriteAnalysis::can_reach_write(std::string_view sql, const SchemaCache& schema) {
+  update_schema(schema);
+  return summarize_statement(sql, schema).has_write;
+}
+
+bool WriteAnalysis::can_reach_advisory_lock(std::string_view sql, const SchemaCache& schema) {
+  update_schema(schema);
+  return has_advisory_locks_ &&
+         summarize_statement(sql, schema).names.contains(kAdvisoryLockFunction);
 }
 
 }  // namespace tessdb::gateway

@@ -436,6 +436,14 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     if (!is_whole_transaction) {
       history_.begin_attempt(plan);
     }
+    // A compiled program omits advisory locks.
+    const bool may_compile_in_block =
+        !invocation.ends_transaction && is_first && !policy.is_large() &&
+        !transaction.can_outlive_error() && !staged_tables_ &&
+        !(plan->calls_routines &&
+          cluster_.write_analysis->can_reach_advisory_lock(
+              invocation.statement.tree->get_statement_sql(invocation.statement.node),
+              cluster_.schema));
     std::optional<SqlError> block_conflict;
     ExpressionEvaluator evaluator(*this, invocation.parameters);
     const ExecutionContext context{cluster_,
@@ -446,8 +454,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
                                    is_whole_transaction && !policy.is_large(),
                                    may_write(identity_.role, identity_.grants),
                                    &routines,
-                                   !invocation.ends_transaction && is_first && !policy.is_large() &&
-                                       !transaction.can_outlive_error() && !staged_tables_};
+                                   may_compile_in_block};
     try {
       const auto size_guard = transaction.set_statement_size(policy.get_size());
       const std::uint64_t row_count =
