@@ -10,4 +10,5 @@
 - **Twins:** that program's parameters could lower a sequence, exhaust it in one call, or disable its recovery margin by a false generation. They are checked.
 - **Remainder:** a hand-written reservation can still claim that a value is durable too early. Values can then repeat only if a power loss undoes more than the margin.
 - **Cost:** none for the roles. The grants of a program are derived once.
-- **Tests:** `RequiredGrantsTest`.
+- **Tests:** `RequiredGrantsTest`, and `GrantCheckerTest`, which tries each kind of operation with each set of privileges. For SQL,
+  `test_single_privileges_permit_what_they_do_in_postgres` compares with PostgreSQL.

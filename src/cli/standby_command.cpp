@@ -65,6 +65,9 @@ Status run_standby_promote(const StandbyOptions& options) {
                           promote_standby({standby, primary, options.timeout, print_standby_wait},
                                           options.accepts_loss));
   fmt::print("{}\n", epoch);
+  fmt::print(stderr,
+             "a change of users or privileges whose command has warned about the standby may be "
+             "lost, so check `tessdb user list`\n");
   return {};
 }
 

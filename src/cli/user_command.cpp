@@ -207,9 +207,11 @@ Status remove_old_password(const UserOptions& /*options*/, UserSession& session)
   return session.set_user(user);
 }
 
+// An absent node may have the user from an addition that failed, so the removal is stored anyway.
 Status remove_user(const UserOptions& /*options*/, UserSession& session) {
-  TESSDB_RETURN_IF_ERROR(session.find_user().get_status());
-  return session.set_user(std::nullopt);
+  const Status existence = session.find_user().get_status();
+  TESSDB_RETURN_IF_ERROR(session.set_user(std::nullopt));
+  return existence;
 }
 
 Status set_role(const UserOptions& options, UserSession& session) {

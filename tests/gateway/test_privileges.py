@@ -92,6 +92,29 @@ def test_each_statement_needs_exactly_its_privileges(connection, add_user):
     assert connection.execute("SELECT sum(balance) FROM account").fetchone() == (200,)
 
 
+def test_single_privileges_permit_what_they_do_in_postgres(compare, add_user):
+    """An update or a deletion always needs SELECT, and a row lock needs no UPDATE."""
+    differences = {("delete", "DELETE FROM account"): False,
+                   ("select", "SELECT balance FROM account WHERE phone = '+1' FOR UPDATE"): True}
+    statements = [statement for statement, required in REQUIRED_PRIVILEGES.items()
+                  if required != "admin"]
+    compare.create_tables("CREATE TABLE account (id int PRIMARY KEY, phone text UNIQUE, "
+                          "balance bigint)", "INSERT INTO account VALUES (1, '+1', 100)")
+    postgres = compare.connections[0]
+    name, user = add_user()
+    postgres.execute(f"CREATE ROLE {name}; GRANT USAGE ON SCHEMA public TO {name}")
+    for privilege in ("select", "insert", "update", "delete"):
+        postgres.execute("RESET ROLE")
+        compare(f"REVOKE ALL ON account FROM {name}", f"GRANT {privilege} ON account TO {name}")
+        postgres.execute(f"SET ROLE {name}")
+        expected = {statement: is_permitted(postgres, statement) for statement in statements}
+        for (differing_privilege, statement), result in differences.items():
+            if differing_privilege == privilege:
+                expected |= dict.fromkeys({statement, f"EXPLAIN {statement}"} & {*statements},
+                                          result)
+        assert {statement: is_permitted(user, statement) for statement in statements} == expected
+
+
 def test_proxy_changes_balances_only_through_a_function(connection, add_user):
     name, proxy = add_user()
     _, reader = add_user("read")

@@ -162,18 +162,20 @@ def test_failed_change_does_not_undo_a_later_one(start_cluster):
     path = cluster.get_data_directory(1) / "cluster_users"
     wait_until(lambda: "\nops " in path.read_text(), "the saved user")
     cluster.kill_nodes(1)
-    # Node 1 has saved one more change of the user, which no other process has received.
+    # Node 1 has saved one more change of the user, and a new user, which no other process has.
     *lines, last_line = path.read_text().splitlines()[1:]
     name, version, user = last_line.split(" ", 2)
-    text = "\n".join([*lines, f"{name} {int(version) + 1} {user}"])
+    text = "\n".join([*lines, f"{name} {int(version) + 1} {user}", f"spare {version} {user}"])
     path.write_text(f"tessdb-users 1 {hashlib.sha256(text.encode()).hexdigest()}\n{text}")
     new_password = change_users(cluster, "add", "ops", "--role", "read", "--replace")
+    assert "does not exist" in cluster.run_command("user", "remove", "spare", check=False).stderr
 
     cluster.start_nodes(1)
     cluster.wait_until_healthy()
     change_users(cluster, "add", "other", "--role", "read")  # All nodes then have the same users.
     assert list_accepting_nodes(cluster, "ops", old_password) == []
     assert list_accepting_nodes(cluster, "ops", new_password) == cluster.node_ids
+    assert "spare" not in change_users(cluster, "list")
 
 
 class NetworkWithoutChown(Network):

@@ -85,7 +85,9 @@ struct TestNode final : Transport, ProcessControl {
   void close_link(Endpoint /*peer*/) override {}
   void set_cluster_id(ClusterId /*cluster_id*/) override {}
   void request_exit(Status /*status*/) override {}
+  [[nodiscard]] Grants get_grants(std::string_view /*user*/) const override { return grants; }
 
+  Grants grants;  // Set them before the first request of a user who needs them.
   Endpoint endpoint;
   std::map<Endpoint, Buffer> send_buffers;
   std::size_t deferred_frame_count = 0;  // They are delivered like all others.
