@@ -188,6 +188,7 @@ class AsyncClient {
  protected:
   friend class AsyncOptimisticTransaction;
   friend class OptimisticRunner;
+  friend class SchemaChanger;
   friend class SlicedTransaction;
   friend class TransactionLeases;
 

@@ -1,9 +1,9 @@
 #include "tessdb/async_client.h"
 
 #include "client/client_components.h"
-#include "client/index_builder.h"
 #include "client/optimistic_runner.h"
 #include "client/outcome_query.h"
+#include "client/schema_changer.h"
 #include "common/errors.h"
 #include "engine/program/hidden_tables.h"
 #include "engine/program/program_check.h"
@@ -33,14 +33,6 @@ Result<PartitionId> predict_home(ClientComponents& client, const PreparedTransac
                  client.router.get_route(bound.get_home()).is_offline
              ? client.router.choose_online_partition()
              : bound.get_home();
-}
-
-Task make_schema_change_task(CatalogChange change, TransactionCallback callback,
-                             SessionOwner id_owner = 0) {
-  return [change = std::move(change), callback = std::move(callback),
-          id_owner](ClientComponents& client) {
-    client.schema_changes.emplace_back(client).start(change, callback, id_owner);
-  };
 }
 
 std::vector<TableSchema> list_schemas(const Catalog& catalog) {
@@ -257,47 +249,44 @@ void AsyncClient::create_table_async(TableSchema schema, TransactionCallback cal
 void AsyncClient::create_table_with_exclusive_names_async(TableSchema schema,
                                                           std::vector<std::string> exclusive_names,
                                                           TransactionCallback callback) {
-  const std::uint64_t sequence_hash_seed = hash_partition_key(schema.name);
-  post(make_schema_change_task(
-      CreateTable{std::move(schema), sequence_hash_seed, std::move(exclusive_names)},
-      std::move(callback)));
+  SchemaChanger::submit_change(
+      *this,
+      {CreateTable{.schema = std::move(schema), .exclusive_names = std::move(exclusive_names)}},
+      std::move(callback));
 }
 
 void AsyncClient::drop_table_async(std::string table, TransactionCallback callback) {
-  post(make_schema_change_task(DropTable{std::move(table)}, std::move(callback)));
+  SchemaChanger::submit_change(*this, {DropTable{std::move(table)}}, std::move(callback));
 }
 
 void AsyncClient::add_column_async(std::string table, ColumnSchema column,
                                    TransactionCallback callback) {
-  post(
-      make_schema_change_task(AddColumn{std::move(table), std::move(column)}, std::move(callback)));
+  SchemaChanger::submit_change(*this, {AddColumn{std::move(table), std::move(column)}},
+                               std::move(callback));
 }
 
 void AsyncClient::truncate_table_async(std::string table, bool restarts_sequences,
                                        TransactionCallback callback) {
-  post(make_schema_change_task(TruncateTable{std::move(table), restarts_sequences},
-                               std::move(callback)));
+  SchemaChanger::submit_change(*this, {TruncateTable{std::move(table), restarts_sequences}},
+                               std::move(callback));
 }
 
 void AsyncClient::create_index_async(std::string table, IndexSchema index,
                                      TransactionCallback callback) {
-  post([this, table = std::move(table), index = std::move(index),
-        callback = std::move(callback)](ClientComponents& client) {
-    build_index(*this, client, CreateIndex{table, index}, table, index.name, callback);
-  });
+  SchemaChanger::submit_change(*this, {CreateIndex{std::move(table), std::move(index)}},
+                               std::move(callback));
 }
 
 void AsyncClient::add_unique_key_async(std::string table, UniqueKeySchema key,
                                        TransactionCallback callback) {
-  post([this, table = std::move(table), key = std::move(key),
-        callback = std::move(callback)](ClientComponents& client) {
-    build_index(*this, client, AddUniqueKey{table, key}, table, key.name, callback);
-  });
+  SchemaChanger::submit_change(*this, {AddUniqueKey{std::move(table), std::move(key)}},
+                               std::move(callback));
 }
 
 void AsyncClient::drop_index_async(std::string table, std::string name,
                                    TransactionCallback callback) {
-  post(make_schema_change_task(DropIndex{std::move(table), std::move(name)}, std::move(callback)));
+  SchemaChanger::submit_change(*this, {DropIndex{std::move(table), std::move(name)}},
+                               std::move(callback));
 }
 
 void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacements,
@@ -308,28 +297,29 @@ void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacement
 void AsyncClient::replace_tables_async(std::vector<TableReplacement> replacements,
                                        std::optional<SchemaVersion> unchanged_since,
                                        TransactionCallback callback, std::uint64_t id_owner) {
-  post(make_schema_change_task(ReplaceTables{std::move(replacements), unchanged_since},
-                               std::move(callback), id_owner));
+  SchemaChanger::submit_change(*this, {ReplaceTables{std::move(replacements), unchanged_since}},
+                               std::move(callback), id_owner);
 }
 
 void AsyncClient::change_sql_objects_async(std::vector<SqlObjectChange> changes,
                                            TransactionCallback callback) {
-  post(make_schema_change_task(ChangeSqlObjects{std::move(changes)}, std::move(callback)));
+  SchemaChanger::submit_change(*this, {ChangeSqlObjects{std::move(changes)}}, std::move(callback));
 }
 
 void AsyncClient::finish_restore_async(std::uint64_t restore_id, TransactionCallback callback,
                                        std::vector<std::string> trimmed_tables) {
-  post(make_schema_change_task(FinishRestore{restore_id, std::move(trimmed_tables)},
-                               std::move(callback)));
+  SchemaChanger::submit_change(*this, {FinishRestore{restore_id, std::move(trimmed_tables)}},
+                               std::move(callback));
 }
 
 void AsyncClient::finish_char_migration_async(std::string table, std::uint64_t table_id,
                                               std::vector<std::string> varchar_columns,
                                               TransactionCallback callback) {
-  post(make_schema_change_task(
-      FinishCharMigration{std::move(table), TableId{static_cast<std::uint32_t>(table_id)},
-                          std::move(varchar_columns)},
-      std::move(callback)));
+  SchemaChanger::submit_change(
+      *this,
+      {FinishCharMigration{std::move(table), TableId{static_cast<std::uint32_t>(table_id)},
+                           std::move(varchar_columns)}},
+      std::move(callback));
 }
 
 void AsyncClient::allocate_sequence_values_async(std::string table, std::string column,

@@ -1,6 +1,23 @@
 #include "client/catalog_cache.h"
 
+#include "common/errors.h"
+#include "engine/program/staged_table_name.h"
+
 namespace tessdb {
+
+Result<std::shared_ptr<const CompiledProgram>> CatalogCache::compile_program(
+    ByteView encoded_program) const {
+  TESSDB_ASSIGN_OR_RETURN(program, tessdb::compile_program(encoded_program, catalog_));
+  for (const auto& operation : program->operations) {
+    if (!allows_staged_tables_ && operation.table != nullptr &&
+        is_staged_table_name(operation.table->schema.name)) {
+      return make_error(ErrorCode::kUnknownTable,
+                        "table '{}' is staged, and only its SQL transaction can use it",
+                        operation.table->schema.name);
+    }
+  }
+  return std::move(program);
+}
 
 void CatalogCache::fetch_catalog(TargetPartition partition, StatusCallback callback,
                                  Duration timeout) {

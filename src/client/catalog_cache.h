@@ -5,6 +5,7 @@
 
 #include "client/dispatcher.h"
 #include "engine/program/catalog.h"
+#include "engine/program/compiled_program.h"
 
 namespace tessdb {
 
@@ -25,6 +26,12 @@ class CatalogCache {
   // Increases whenever the catalog is replaced.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
+  // Compiles an encoded Program. A staged table has uncommitted rows, so it fails with
+  // kUnknownTable for one, unless this client stages tables itself.
+  [[nodiscard]] Result<std::shared_ptr<const CompiledProgram>> compile_program(
+      ByteView encoded_program) const;
+  void allow_staged_tables() { allows_staged_tables_ = true; }
+
   // Updates the catalog with every schema change that is acknowledged by now.
   // A `timeout` of zero selects the default.
   void fetch_catalog(TargetPartition partition, StatusCallback callback, Duration timeout = {});
@@ -44,6 +51,7 @@ class CatalogCache {
   Catalog catalog_;
   Epoch fetch_epoch_;
   std::uint32_t revision_ = 0;
+  bool allows_staged_tables_ = false;
   // For each partition with a fetch in progress, the requests that wait for the next fetch.
   std::map<TargetPartition, std::vector<RequestId>> next_waiters_;
 };

@@ -41,7 +41,7 @@ std::optional<StoredIndex> find_definition(const Element& built,
 
 class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
  public:
-  IndexBuilder(AsyncClient& client, ClientComponents& components, CatalogChange start,
+  IndexBuilder(AsyncClient& client, ClientComponents& components, ChangeRequest start,
                std::string table, std::string name, TransactionCallback callback)
       : client_(client),
         components_(components),
@@ -52,9 +52,12 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   void start_build() {
     id_.reset();
+    backfill_epochs_.clear();
     change_schema(start_, [self = shared_from_this()](const TransactionResult& result) {
       self->first_epoch_ = self->last_epoch_ = result.get_epoch();
-      if (result.is_ok() || self->has_started_) {
+      if (self->has_started_ && result.get_code() == ErrorCode::kSchemaChanged) {
+        self->abandon_build(result.get_status());  // The caller must check its statement again.
+      } else if (result.is_ok() || self->has_started_) {
         self->has_started_ = true;
         self->continue_build(result.get_status(), &IndexBuilder::fetch_catalog,
                              &IndexBuilder::start_build);
@@ -69,8 +72,8 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
  private:
   using Step = void (IndexBuilder::*)();
 
-  void change_schema(const CatalogChange& change, TransactionCallback callback) {
-    components_.schema_changes.emplace_back(components_).start(change, std::move(callback));
+  void change_schema(const ChangeRequest& request, TransactionCallback callback) {
+    components_.schema_changes.emplace_back(components_).start(request, std::move(callback));
   }
 
   void fetch_catalog() {
@@ -87,10 +90,10 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     }
     const TableSchema& schema = (*table)->schema;
     const TableIds ids = (*table)->list_ids();
-    const auto* addition = std::get_if<AddUniqueKey>(&start_);
-    return addition != nullptr
-               ? find_definition(addition->key, schema.unique_keys, ids.unique_keys)
-               : find_definition(std::get<CreateIndex>(start_).index, schema.indexes, ids.indexes);
+    const auto* addition = std::get_if<AddUniqueKey>(&start_.change);
+    return addition != nullptr ? find_definition(addition->key, schema.unique_keys, ids.unique_keys)
+                               : find_definition(std::get<CreateIndex>(start_.change).index,
+                                                 schema.indexes, ids.indexes);
   }
 
   void cover_older_rows() {
@@ -103,7 +106,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     primary_key_ = schema.primary_key;
     has_time_zone_check_ =
         std::ranges::any_of(schema.checks, depends_on_time_zone, &CheckSchema::condition);
-    std::holds_alternative<AddUniqueKey>(start_) ? open_scan() : probe_index();
+    std::holds_alternative<AddUniqueKey>(start_.change) ? open_scan() : probe_index();
   }
 
   // Returns false unless a cluster recovery may have undone a step of the build.
@@ -195,10 +198,12 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
   }
 
   // A cluster recovery can undo part of the backfill, so the key is ready only once all is durable.
+  // A promotion can undo it even then, and the cluster refuses FinishIndex in that case.
   void confirm_backfill() {
     if (last_epoch_.generation != first_epoch_.generation && restart_after_recovery()) {
       return;
     }
+    backfill_epochs_ = {last_epoch_};
     client_.wait_until_durable_async(
         last_epoch_, [self = shared_from_this()](const Status& status) {
           self->continue_build(status, &IndexBuilder::finish_build, &IndexBuilder::start_build);
@@ -234,21 +239,23 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
   }
 
   void finish_build() {
-    change_schema(FinishIndex{table_, name_, *id_}, [self = shared_from_this()](
-                                                        const TransactionResult& result) {
-      const ErrorCode code = result.get_code();
-      if (code == ErrorCode::kNotFound && self->restart_after_recovery()) {
-        return;
-      }
-      if (code == ErrorCode::kNotFound || code == ErrorCode::kUnknownTable) {
-        return self->callback_(result);
-      }
-      if (result.is_ok() || (code == ErrorCode::kOutcomeUnknown && !self->finish_result_)) {
-        self->finish_result_ = result;
-      }
-      self->continue_build(result.get_status(), &IndexBuilder::fetch_finished_catalog,
-                           &IndexBuilder::finish_build);
-    });
+    change_schema(
+        {FinishIndex{table_, name_, *id_}, {.required_epochs = backfill_epochs_}},
+        [self = shared_from_this()](const TransactionResult& result) {
+          const ErrorCode code = result.get_code();
+          if ((code == ErrorCode::kNotFound || code == ErrorCode::kAborted) &&
+              self->restart_after_recovery()) {
+            return;
+          }
+          if (code == ErrorCode::kNotFound || code == ErrorCode::kUnknownTable) {
+            return self->callback_(result);
+          }
+          if (result.is_ok() || (code == ErrorCode::kOutcomeUnknown && !self->finish_result_)) {
+            self->finish_result_ = result;
+          }
+          self->continue_build(result.get_status(), &IndexBuilder::fetch_finished_catalog,
+                               &IndexBuilder::finish_build);
+        });
   }
 
   // FinishIndex also succeeds if another ready index has taken the name.
@@ -276,7 +283,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
       return handle_drop_status(components_.context.closing_error);
     }
     if (id_) {
-      return change_schema(DropIndex{table_, name_, id_},
+      return change_schema({DropIndex{table_, name_, id_}},
                            [self = shared_from_this()](const TransactionResult& result) {
                              self->confirm_drop(result);
                            });
@@ -322,6 +329,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
           if (!status.is_ok() || !self->find_stored_index().value_or(StoredIndex()).is_ready) {
             return self->handle_drop_status(status.is_ok() ? drop_status : status);
           }
+          self->backfill_epochs_.clear();
           self->finish_build();
         });
   }
@@ -364,7 +372,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   AsyncClient& client_;
   ClientComponents& components_;
-  const CatalogChange start_;
+  const ChangeRequest start_;
   const std::string table_;
   const std::string name_;
   const TransactionCallback callback_;
@@ -380,6 +388,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
   bool has_time_zone_check_ = false;
   Epoch first_epoch_;
   Epoch last_epoch_;
+  std::vector<Epoch> backfill_epochs_;  // On which FinishIndex depends.
   ScanCursor cursor_;
   ScanPage page_;
   std::vector<ValueView> key_values_;  // Of the rows of `page_` that remain.
@@ -387,7 +396,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
 }  // namespace
 
-void build_index(AsyncClient& client, ClientComponents& components, CatalogChange start,
+void build_index(AsyncClient& client, ClientComponents& components, ChangeRequest start,
                  std::string table, std::string name, TransactionCallback callback) {
   std::make_shared<IndexBuilder>(client, components, std::move(start), std::move(table),
                                  std::move(name), std::move(callback))

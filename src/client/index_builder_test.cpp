@@ -1,4 +1,5 @@
 #include "client/test_fixture.h"
+#include "engine/program/change_request.h"
 
 namespace tessdb {
 namespace {
@@ -14,8 +15,8 @@ class IndexBuilderTest : public ClientCoreFixture {
   // Applies the client's schema change, and then `later_changes`, before the client gets its reply.
   void answer_schema_change(const std::vector<CatalogChange>& later_changes = {}) {
     const auto request = take_send<SchemaChangeRequest>();
-    const Result<Catalog> changed =
-        catalog.apply_change(decode<CatalogChange>(request->change.bytes).value());
+    last_request_ = decode_change_request(request->change.bytes).value();
+    const Result<Catalog> changed = catalog.apply_change(last_request_.change);
     catalog = changed.is_ok() ? *changed : catalog;
     for (const CatalogChange& change : later_changes) {
       change_schema(change);
@@ -54,6 +55,7 @@ class IndexBuilderTest : public ClientCoreFixture {
     return (*catalog.find_table("account"))->list_ids().unique_keys;
   }
 
+  ChangeRequest last_request_;
   const UniqueKeySchema key_{"key", {"balance"}};
 };
 
@@ -62,6 +64,37 @@ TEST_F(IndexBuilderTest, FailedBuildDropsItsKey) {
   answer_schema_change();
   fail_build();
   EXPECT_EQ(list_key_ids().size(), 1);
+}
+
+TEST_F(IndexBuilderTest, BuildStartsAgainIfAPromotionDiscardsItsDurableBackfill) {
+  start_build();
+  answer_schema_change();
+  run_for();
+  Epoch scan_epoch;
+  for (const auto& request : take_messages<OpenScanRequest>()) {
+    scan_epoch = request->epoch;
+    deliver(request.receiver, OpenScanReply{request->header.request_id, true, epochs.announced});
+  }
+  run_for();
+  Buffer rows;
+  ResultCodec::append_result(rows, {}, {});
+  for (const auto& request : take_messages<ScanPageRequest>()) {
+    deliver(request.receiver,
+            ScanPageReply{request->header.request_id, {}, true, 0, {rows.get_view()}});
+  }
+  const Epoch protected_epoch = std::exchange(epochs.announced, scan_epoch);
+  make_epoch_durable();
+  const auto finish = take_send<SchemaChangeRequest>();
+  EXPECT_THAT(decode_change_request(finish->change.bytes).value().options.required_epochs,
+              testing::ElementsAre(scan_epoch));
+  recover_cluster(protected_epoch);
+  deliver(finish.receiver, ExecuteReply{.request_id = finish->header.request_id,
+                                        .epoch = epochs.announced,
+                                        .status = {ErrorCode::kAborted, "the epoch is lost"}});
+  make_epoch_durable();
+  answer_schema_change();
+  EXPECT_TRUE(std::holds_alternative<AddUniqueKey>(last_request_.change));
+  EXPECT_TRUE(results_.empty());
 }
 
 TEST_F(IndexBuilderTest, FailedDropMakesTheOutcomeUnknownAndIsRepeated) {

@@ -6,11 +6,12 @@
 
 namespace tessdb {
 
-void SchemaChangeCall::start(const CatalogChange& change, TransactionCallback callback,
+void SchemaChangeCall::start(const ChangeRequest& request, TransactionCallback callback,
                              SessionOwner id_owner) {
   reset(std::move(callback), nullptr, id_owner);
   target.deadline = client_.context.compute_deadline();
-  encoded_change_ = encode_to_string(change);
+  encoded_change_ = encode_to_string(request.change);
+  encoded_options_ = request.options.is_empty() ? "" : encode_to_string(request.options);
   if (encoded_change_.size() > kMaxCatalogSize) {
     return abandon(make_error(ErrorCode::kLimitExceeded,
                               "the schema change's size is {} bytes; expected at most {}",
@@ -21,6 +22,9 @@ void SchemaChangeCall::start(const CatalogChange& change, TransactionCallback ca
 }
 
 void SchemaChangeCall::handle_catalog_refresh() {
+  if (client_.views.get_view().value().active_version >= kVersion6) {
+    encoded_change_ += std::exchange(encoded_options_, {});
+  }
   create_id(client_.router.choose_online_partition());
   client_.dispatcher.submit(*this);
 }

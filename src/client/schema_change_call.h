@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/transaction_call.h"
-#include "engine/program/catalog.h"
+#include "engine/program/change_request.h"
 
 namespace tessdb {
 
@@ -10,7 +10,7 @@ class SchemaChangeCall final : public TransactionCall {
  public:
   using TransactionCall::TransactionCall;
 
-  void start(const CatalogChange& change, TransactionCallback callback, SessionOwner id_owner = 0);
+  void start(const ChangeRequest& request, TransactionCallback callback, SessionOwner id_owner = 0);
 
  private:
   void append_transaction(Buffer& output, const RequestHeader& header, WorkerLink& link) override;
@@ -18,6 +18,7 @@ class SchemaChangeCall final : public TransactionCall {
   void release() override;
 
   std::string encoded_change_;
+  std::string encoded_options_;
 };
 
 }  // namespace tessdb

@@ -6,8 +6,8 @@
 #include "common/errors.h"
 #include "engine/program/catalog_editor.h"
 #include "engine/program/computed_defaults.h"
-#include "engine/program/staged_table_name.h"
-#include "engine/program/subscription_table.h"
+#include "engine/program/hidden_tables.h"
+#include "engine/program/table_objects.h"
 #include "engine/program/weak_cache.h"
 #include "tessdb/limits.h"
 
@@ -111,6 +111,32 @@ Status check_migrated_table(const CatalogChange& change, const Catalog& next) {
   return table->is_closed_for_migration ? make_migration_error(*table) : Status();
 }
 
+// The gateway resolves a table before a view.
+Status check_view_name(const CatalogChange& change, const Catalog& catalog) {
+  const auto* creation = std::get_if<CreateTable>(&change);
+  return creation != nullptr &&
+                 find_sql_object(catalog.get_sql_objects(),
+                                 get_view_object_name(creation->schema.name)) != nullptr
+             ? make_error(ErrorCode::kAlreadyExists, "view '{}' already exists",
+                          creation->schema.name)
+             : Status();
+}
+
+// See Catalog::has_definitions_of.
+bool alters_definitions(const CatalogChange& change) {
+  if (const auto* creation = std::get_if<CreateTable>(&change)) {
+    return !is_staged_table_name(creation->schema.name) && !is_hidden_table(creation->schema.name);
+  }
+  if (const auto* drop = std::get_if<DropTable>(&change)) {
+    return !is_staged_table_name(drop->table);
+  }
+  if (const auto* list = std::get_if<ReplaceTables>(&change)) {
+    return !std::ranges::all_of(list->replacements, is_staged_table_name,
+                                &TableReplacement::source);
+  }
+  return !std::holds_alternative<TruncateTable>(change);
+}
+
 }  // namespace
 
 template <>
@@ -167,7 +193,8 @@ Result<const Table*> Catalog::resolve_table(std::string_view name) const {
   return make_unknown_table_error(name);
 }
 
-Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t generation) const {
+Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t generation,
+                                      std::span<const CatalogChange> dependents) const {
   constexpr std::uint64_t kMaxNumber = UINT32_MAX - kCatalogRecoveryMargin;
   if (const std::uint64_t number = std::max(version_.value, next_table_id_.value) +
                                    count_skipped_numbers(generation_, generation);
@@ -177,8 +204,9 @@ Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t
                       "backup into a new cluster",
                       number, kMaxNumber);
   }
-  TESSDB_ASSIGN_OR_RETURN(next, replay_change(change, generation));
+  TESSDB_ASSIGN_OR_RETURN(next, replay_change(change, generation, dependents));
   TESSDB_RETURN_IF_ERROR(check_new_defaults(change));
+  TESSDB_RETURN_IF_ERROR(check_view_name(change, *this));
   TESSDB_RETURN_IF_ERROR(check_restoring_tables(change, *this));
   TESSDB_RETURN_IF_ERROR(check_staged_sequences(change, *this));
   TESSDB_RETURN_IF_ERROR(check_migrated_table(change, next));
@@ -192,8 +220,8 @@ Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t
   return std::move(next);
 }
 
-Result<Catalog> Catalog::replay_change(const CatalogChange& change,
-                                       std::uint32_t generation) const {
+Result<Catalog> Catalog::replay_change(const CatalogChange& change, std::uint32_t generation,
+                                       std::span<const CatalogChange> dependents) const {
   Catalog next = *this;
   next.generation_ = std::max(generation_, generation);
   const std::uint32_t skipped_count = count_skipped_numbers(generation_, generation);
@@ -203,16 +231,31 @@ Result<Catalog> Catalog::replay_change(const CatalogChange& change,
   const auto* creation = std::get_if<CreateTable>(&change);
   next.has_restored_data_ |=
       generation != 0 && creation != nullptr && creation->schema.restore_id != 0;
-  TableMap tables = get_tables();
-  TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next.next_table_id_, generation == 0));
-  next.tables_ = std::make_shared<const TableMap>(std::move(tables));
-  if (const auto* object_change = std::get_if<ChangeSqlObjects>(&change)) {
-    std::vector<SqlObject> objects = get_sql_objects();
-    TESSDB_RETURN_IF_ERROR(edit_sql_objects(*object_change, objects));
-    next.sql_objects_ = std::make_shared<const std::vector<SqlObject>>(std::move(objects));
+  // The skipped versions may have been those of other definitions.
+  if (skipped_count > 0) {
+    next.definition_version_ = next.version_;
+  }
+  TESSDB_RETURN_IF_ERROR(next.edit_contents(change, generation));
+  for (const CatalogChange& dependent : dependents) {
+    TESSDB_RETURN_IF_ERROR(next.edit_contents(dependent, generation));
   }
   next.update_derived_fields();
   return next;
+}
+
+Status Catalog::edit_contents(const CatalogChange& change, std::uint32_t generation) {
+  TableMap tables = get_tables();
+  TESSDB_RETURN_IF_ERROR(edit_tables(change, tables, next_table_id_, generation == 0));
+  tables_ = std::make_shared<const TableMap>(std::move(tables));
+  if (const auto* object_change = std::get_if<ChangeSqlObjects>(&change)) {
+    std::vector<SqlObject> objects = get_sql_objects();
+    TESSDB_RETURN_IF_ERROR(edit_sql_objects(*object_change, objects));
+    sql_objects_ = std::make_shared<const std::vector<SqlObject>>(std::move(objects));
+  }
+  if (alters_definitions(change)) {
+    definition_version_ = version_;
+  }
+  return {};
 }
 
 Result<Catalog> Catalog::replay_logged_change(ByteView logged_change) const {
@@ -222,10 +265,13 @@ Result<Catalog> Catalog::replay_logged_change(ByteView logged_change) const {
     // Release 0.3.0 logged no generation.
     const std::uint32_t generation =
         decoder.get_remainder().empty() ? 0 : decoder.read<std::uint32_t>();
+    const auto dependents = decoder.get_remainder().empty()
+                                ? std::vector<CatalogChange>()
+                                : decoder.read<std::vector<CatalogChange>>();
     if (!decoder.is_complete()) {
       return Status(ErrorCode::kCorruption, "the logged schema change is malformed");
     }
-    TESSDB_ASSIGN_OR_RETURN(built, replay_change(change, generation));
+    TESSDB_ASSIGN_OR_RETURN(built, replay_change(change, generation, dependents));
     return std::make_shared<const Catalog>(std::move(built));
   };
   thread_local WeakCache<Catalog> catalogs;
@@ -256,8 +302,10 @@ void Catalog::update_derived_fields() {
   fingerprint_ = version_.value == 0 ? 0 : std::hash<ByteView>()(hashed.get_view());
 }
 
-std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation) {
-  return encode_to_string(TrailingBytes{encoded_change}, generation);
+std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation,
+                                 const std::vector<CatalogChange>& dependents) {
+  return encode_to_string(TrailingBytes{encoded_change}, generation) +
+         (dependents.empty() ? "" : encode_to_string(dependents));
 }
 
 SchemaVersion peek_catalog_version(ByteView encoded) {
@@ -287,6 +335,7 @@ void Codec<Catalog>::read(Decoder& input, Catalog& catalog) {
     }
   }
   catalog.version_ = stored.version;
+  catalog.definition_version_ = stored.version;
   catalog.next_table_id_ = stored.next_table_id;
   catalog.generation_ = stored.generation;
   catalog.has_restored_data_ = stored.has_restored_data;

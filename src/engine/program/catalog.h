@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -34,7 +35,9 @@ using StoredCatalog = BasicStoredCatalog<std::pair<TableIds, TableSchema>>;
 inline constexpr std::uint32_t kCatalogRecoveryMargin = 4096;
 
 // Returns the form of an encoded CatalogChange in the log, if it is made in `generation`.
-std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation);
+// `dependents` require protocol version 6.
+std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation,
+                                 const std::vector<CatalogChange>& dependents = {});
 
 // Returns the version of an encoded Catalog, without decoding its tables.
 SchemaVersion peek_catalog_version(ByteView encoded);
@@ -50,6 +53,12 @@ class Catalog {
   [[nodiscard]] SchemaVersion get_version() const { return version_; }
   // Distinguishes catalogs of the same version, which arise when a change is undone.
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
+  // Returns true only if `version` had the same tables, indexes and SQL objects, apart from staged
+  // and hidden tables and from the IDs that a truncation changes. It may return false although it
+  // had, unless `version` is the current one.
+  [[nodiscard]] bool has_definitions_of(SchemaVersion version) const {
+    return version >= definition_version_ && version <= version_;
+  }
   // All IDs below this one are or were in use.
   [[nodiscard]] TableId get_next_table_id() const { return next_table_id_; }
   // Returns true if a backup, which has the writes of another cluster, was ever restored.
@@ -66,12 +75,14 @@ class Catalog {
   [[nodiscard]] Result<const Table*> resolve_table(std::string_view name) const;
 
   // Returns the catalog of the next version, or the reason why `change` is invalid. `generation` is
-  // that of the current epoch. Deterministic.
+  // that of the current epoch. `dependents` follow `change` in the same version. Deterministic.
   [[nodiscard]] Result<Catalog> apply_change(const CatalogChange& change,
-                                             std::uint32_t generation = 1) const;
+                                             std::uint32_t generation = 1,
+                                             std::span<const CatalogChange> dependents = {}) const;
   // Like apply_change, for a committed change. It omits the checks that an earlier version lacked.
   [[nodiscard]] Result<Catalog> replay_change(const CatalogChange& change,
-                                              std::uint32_t generation = 1) const;
+                                              std::uint32_t generation = 1,
+                                              std::span<const CatalogChange> dependents = {}) const;
   // Like replay_change, for the output of encode_logged_change. While the result is in use, an
   // equal call on this thread returns it again, so a worker builds one catalog for all its
   // partitions.
@@ -82,9 +93,11 @@ class Catalog {
  private:
   friend struct Codec<Catalog>;
 
+  Status edit_contents(const CatalogChange& change, std::uint32_t generation);
   void update_derived_fields();
 
   SchemaVersion version_;
+  SchemaVersion definition_version_;  // Not stored. No later change has altered a definition.
   std::uint64_t fingerprint_ = 0;
   TableId next_table_id_{1};
   std::uint32_t generation_ = 1;

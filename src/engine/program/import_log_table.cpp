@@ -19,7 +19,7 @@ TableSchema make_import_log_schema() {
 bool creates_import_log(ByteView encoded_change) {
   constexpr std::size_t kMaxSize = 1024;  // The sender may not be allowed to make larger changes.
   const std::optional<CatalogChange> change =
-      decode<CatalogChange>(encoded_change.substr(0, kMaxSize));
+      encoded_change.size() <= kMaxSize ? decode<CatalogChange>(encoded_change) : std::nullopt;
   const auto* creation = change ? std::get_if<CreateTable>(&*change) : nullptr;
   return creation != nullptr &&
          encode_to_string(creation->schema) == encode_to_string(make_import_log_schema());

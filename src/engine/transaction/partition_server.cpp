@@ -4,6 +4,7 @@
 
 #include "common/errors.h"
 #include "common/prefetch.h"
+#include "engine/program/change_request.h"
 #include "engine/storage/row_prefetcher.h"
 
 namespace tessdb {
@@ -279,12 +280,12 @@ void PartitionServer::answer_hint_requests() {
 void PartitionServer::start_schema_change(const Requester& requester,
                                           const SchemaChangeRequest& request,
                                           std::string_view user) {
-  if (const std::optional<CatalogChange> change = decode<CatalogChange>(request.change.bytes)) {
+  if (const std::optional<ChangeRequest> decoded = decode_change_request(request.change.bytes)) {
     spdlog::info("audit: schema change requested by {}: {}",
                  requester.endpoint.is_client()
                      ? fmt::format("user {}", user)
                      : fmt::format("a client of node {}", requester.endpoint.node),
-                 describe_change(*change));
+                 describe_change(decoded->change));
   }
   coordinator_.start_transaction(&requester, TransactionRequest(request));
 }

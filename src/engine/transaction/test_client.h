@@ -3,6 +3,7 @@
 // A client of TestCluster that builds requests and never retries, and a table of accounts.
 
 #include "engine/program/bound_program.h"
+#include "engine/program/change_request.h"
 #include "engine/transaction/test_cluster.h"
 #include "tessdb/result_set.h"
 
@@ -122,6 +123,11 @@ class TestClient {
   RequestId send_schema_change(const CatalogChange& change, PartitionId home = {0}) {
     return send_request(SchemaChangeRequest{
         make_header(home), allocate_identity(home), {encode_to_string(change)}});
+  }
+
+  RequestId send_checked_change(const CatalogChange& change, const ChangeOptions& options) {
+    return send_request(SchemaChangeRequest{
+        make_header({0}), allocate_identity({0}), {encode_to_string(change, options)}});
   }
 
   // The result points into the cluster's client_frames.

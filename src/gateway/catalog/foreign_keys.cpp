@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/strings/str_replace.h>
 
+#include "gateway/catalog/table_additions.h"
 #include "gateway/routine/body_builder.h"
 #include "gateway/sql_error.h"
 
@@ -138,7 +139,8 @@ std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const Schema
           "IF (SELECT count(*) > {} FROM {} AND ({})) THEN RAISE unique_violation USING MESSAGE = "
           "{}; END IF;",
           is_array ? fmt::format("count(DISTINCT t.{})", quote_sql_name(key.columns[0])) : "1",
-          select_matching_rows(table.get_real_name(), key.columns, is_array), key.text,
+          select_matching_rows(table.get_real_name(), key.columns, is_array),
+          rename_qualifier(key.text, table.get_real_name(), "t"),
           quote_sql_string(
               fmt::format("duplicate key value violates unique constraint \"{}\"", key.name)));
     };

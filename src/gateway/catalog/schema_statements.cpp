@@ -230,6 +230,31 @@ IndexSchema translate_index_columns(const ParseNode& statement, const SqlTable& 
   return index;
 }
 
+// Returns the partial key that has the definition of `index` and a ready index, if its validation
+// has not finished. An `index` without a name matches any name.
+std::optional<TableAddition> find_pending_key(const SqlTable& table, const IndexSchema& index,
+                                              const SchemaCache& schema, std::string_view sql) {
+  for (const TableAddition& addition : table.additions) {
+    TableAddition key = translate_partial_key(table, index, sql);
+    key.name = index.name.empty() ? addition.name : index.name;
+    if (key.name == addition.name && is_pending_addition(key, schema)) {
+      return key;
+    }
+  }
+  return std::nullopt;
+}
+
+// A partial key would replace the object of an added constraint with its name.
+void reject_constraint_name(const SqlTable& table, const std::string& name) {
+  if (std::ranges::any_of(table.additions, [&](const TableAddition& addition) {
+        return addition.name == name && !addition.is_default() &&
+               addition.kind != TableAddition::Kind::kPartialKey;
+      })) {
+    throw SqlError(sqlstate::kDuplicateObject,
+                   R"(constraint "{}" for relation "{}" already exists)", name, table.get_name());
+  }
+}
+
 Definition translate_index(const ParseNode& statement, const SchemaCache& schema,
                            const FormatContext& time, std::string_view sql) {
   statement.allow_fields({"idxname", "relation", "accessMethod", "indexParams", "whereClause",
@@ -238,12 +263,19 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
   IndexSchema index = translate_index_columns(statement, *table, time);
   const bool is_key = statement["unique"] && !statement["whereClause"];
   UniqueKeySchema key{.name = index.name, .columns = index.columns, .annotation = kIndexAnnotation};
+  Definition definition{"CREATE INDEX", static_cast<bool>(statement["if_not_exists"])};
+  if (statement["unique"] && !is_key) {
+    if (std::optional<TableAddition> pending = find_pending_key(*table, index, schema, sql)) {
+      definition.addition = std::move(pending);
+      definition.validates_rows = true;
+      return definition;
+    }
+  }
   if (index.name.empty()) {
     key.name = index.name =
         is_key ? choose_index_name(schema, *table, table->get_schema().unique_keys, key, "idx")
                : choose_index_name(schema, *table, table->get_schema().indexes, index, "idx");
   }
-  Definition definition{"CREATE INDEX", static_cast<bool>(statement["if_not_exists"])};
   if (const SqlTablePointer owner = schema.find_index_owner(index.name); owner && owner != table) {
     if (!definition.is_optional || !owner->has_ready_index(index.name)) {
       throw_duplicate_relation(index.name);
@@ -257,6 +289,7 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
     definition.change = AddUniqueKey{table->get_name(), std::move(key)};
   } else {
     if (statement["unique"]) {
+      reject_constraint_name(*table, index.name);
       definition.addition = translate_partial_key(*table, index, sql);
       definition.validates_rows = true;
     }
@@ -297,6 +330,9 @@ Definition translate_removal(const ParseNode& statement, const SchemaCache& sche
         .with_hint(
             "Drop that table first, or in the same statement. CASCADE cannot remove a foreign "
             "key.");
+  }
+  if (kind == "TABLE") {
+    reject_used_identities(names, schema);
   }
   if (objects.size() > 1) {
     ReplaceTables change;
@@ -380,9 +416,15 @@ Definition translate_definition(const ParseNode& statement, const SchemaCache& s
   if (type == "CreateStmt" || type == "CreateSeqStmt") {
     return translate_creation(statement, schema, time, sql);
   }
-  return type == "DropStmt"    ? translate_removal(statement, schema)
-         : type == "IndexStmt" ? translate_index(statement, schema, time, statement_sql)
-                               : translate_alteration(statement, schema, time, statement_sql);
+  Definition definition = type == "DropStmt" ? translate_removal(statement, schema)
+                          : type == "IndexStmt"
+                              ? translate_index(statement, schema, time, statement_sql)
+                              : translate_alteration(statement, schema, time, statement_sql);
+  if (definition.addition) {
+    definition.options.object_changes =
+        list_addition_changes(*definition.addition, definition.validates_rows, schema);
+  }
+  return definition;
 }
 
 }  // namespace tessdb::gateway

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "engine/program/catalog_change.h"
+#include "engine/program/change_request.h"
 #include "gateway/catalog/sql_table.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/time_zone.h"
@@ -11,9 +11,10 @@ struct Definition {
   std::string command_tag;
   bool is_optional = false;                 // IF EXISTS or IF NOT EXISTS.
   std::optional<CatalogChange> change{};    // Absent if there is nothing to do.
-  std::optional<TableAddition> addition{};  // It follows `change`.
+  std::optional<TableAddition> addition{};  // It commits together with `change`.
   bool validates_rows = false;              // Against `addition`.
   std::string warning{};
+  ChangeOptions options{};  // Its object changes store `addition`.
 };
 
 // Returns true for CREATE, ALTER and DROP of tables, indexes and sequences.

@@ -7,6 +7,7 @@
 
 #include "engine/program/staged_table_name.h"
 #include "engine/program/table.h"
+#include "engine/program/table_objects.h"
 #include "gateway/parser/parse_tree.h"
 #include "gateway/types/sql_type.h"
 #include "tessdb/async_client.h"
@@ -27,38 +28,12 @@ struct SqlColumn {
   std::string generation_text{};
 };
 
-// It is stored as an annotation of its first column.
-struct ForeignKey {
-  static constexpr bool kIsExtensible = true;
-  std::string name;
-  std::vector<std::string> columns;
-  std::string parent;
-  std::vector<std::string> parent_columns;
-  std::string delete_action;  // "CASCADE", "SET NULL", or empty for an error.
-};
-
 // A CHECK that only the gateway can evaluate. It is an annotation of the first column.
 struct StoredCheck {
   static constexpr bool kIsExtensible = true;
   std::string name;
   std::string text;
   std::string value_column{};  // For the CHECK of a domain, the column that VALUE stands for.
-};
-
-// See table_additions.h.
-struct TableAddition {
-  static constexpr bool kIsExtensible = true;
-  // kIdentity is a default that INSERT cannot override, and kPartialKey a unique index with WHERE.
-  enum class Kind : std::uint8_t { kDefault, kIdentity, kCheck, kForeignKey, kPartialKey };
-
-  [[nodiscard]] bool is_default() const { return kind <= Kind::kIdentity; }
-
-  std::string table;
-  std::string name;  // Of the column of a default, or of the constraint.
-  Kind kind = Kind::kDefault;
-  std::vector<std::string> columns{};
-  std::string text{};  // The default or the condition.
-  ForeignKey foreign_key{};
 };
 
 // A table as SQL sees it. Immutable.
@@ -172,9 +147,6 @@ class SchemaCache {
   bool is_outdated_ = false;
 };
 
-inline std::string get_view_object_name(std::string_view name) {
-  return "view " + std::string(name);
-}
 // Returns the table name of a RangeVar. Throws SqlError for a schema other than public.
 std::string get_relation_name(const ParseNode& relation);
 // `type_name` is a TypeName node. Throws SqlError.

@@ -8,17 +8,11 @@
 #include "gateway/catalog/foreign_keys.h"
 #include "gateway/catalog/routine.h"
 #include "gateway/catalog/table_definition.h"
-#include "gateway/routine/body_builder.h"
 #include "gateway/routine/token_reader.h"
+#include "security/crypto.h"
 
 namespace tessdb::gateway {
 namespace {
-
-constexpr std::string_view kAdditionPrefix = "addition ";
-
-std::string get_addition_prefix(std::string_view table) {
-  return fmt::format("{}{:?} ", kAdditionPrefix, table);
-}
 
 // Returns the text of the statement `sql` after the first `keyword`.
 std::string read_clause_text(std::string_view sql, std::string_view keyword) {
@@ -31,6 +25,43 @@ std::string read_clause_text(std::string_view sql, std::string_view keyword) {
   }
   reader.expect_token("(");
   return reader.read_text_until({")"}) + "\n";
+}
+
+std::string get_definition(const SchemaCache& schema, const std::string& name) {
+  const auto object = schema.get_objects().find(name);
+  return object == schema.get_objects().end() ? "" : object->second;
+}
+
+SqlObjectChange make_object_change(const SchemaCache& schema, const std::string& name,
+                                   std::string definition) {
+  return {name, get_definition(schema, name), std::move(definition)};
+}
+
+bool calls_nextval(const std::string& text, std::string_view sequence) {
+  for (TokenReader reader(text); !reader.is_at_end();) {
+    if (!reader.consume_token("nextval")) {
+      reader.read_token();
+    } else if (reader.consume_token("(") && reader.is_at_string() &&
+               TokenReader(reader.read_string()).read_qualified_name().back() == sequence) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns the name of a table with a default that uses `sequence`, or null.
+const std::string* find_sequence_user(std::string_view sequence,
+                                      const std::set<std::string>& ignored_names,
+                                      const SchemaCache& schema) {
+  for (const auto& [name, table] : schema.get_tables()) {
+    if (!ignored_names.contains(table->get_real_name()) &&
+        std::ranges::any_of(table->columns, [&](const SqlColumn& column) {
+          return calls_nextval(column.default_text, sequence);
+        })) {
+      return &name;
+    }
+  }
+  return nullptr;
 }
 
 bool has_constraint(const SqlTable& table, const std::string& name) {
@@ -57,11 +88,17 @@ TableAddition translate_added_constraint(const ParseNode& constraint, const SqlT
     addition.columns = constraint.get_names("fk_attrs");
     addition.foreign_key = translate_foreign_key(constraint, addition.columns, table, schema);
   }
+  // An unfinished validation of the same definition keeps its name, so that the statement resumes
+  // it.
+  const auto is_taken = [&](const std::string& name) {
+    TableAddition named = addition;
+    named.name = named.foreign_key.name = name;
+    return has_constraint(table, name) && !is_pending_addition(named, schema);
+  };
   if (addition.name.empty()) {
-    addition.name =
-        generate_object_name(table.get_name(), addition.columns, is_check ? "check" : "fkey",
-                             [&](const std::string& name) { return has_constraint(table, name); });
-  } else if (has_constraint(table, addition.name)) {
+    addition.name = generate_object_name(table.get_name(), addition.columns,
+                                         is_check ? "check" : "fkey", is_taken);
+  } else if (is_taken(addition.name)) {
     throw SqlError(sqlstate::kDuplicateObject,
                    R"(constraint "{}" for relation "{}" already exists)", addition.name,
                    table.get_name());
@@ -91,19 +128,10 @@ void translate_added_identity(const ParseNode& constraint, const SqlTable& table
   definition.change = CreateTable{.schema = translate_sequence(sequence, options)};
   addition.kind = constraint.get_text("generated_when") == "a" ? TableAddition::Kind::kIdentity
                                                                : TableAddition::Kind::kDefault;
-  addition.text = fmt::format("nextval({})", quote_sql_string(quote_sql_name(sequence)));
+  addition.text = make_identity_default(sequence);
 }
 
 }  // namespace
-
-std::string encode_addition(const TableAddition& addition) {
-  return absl::Base64Escape(encode_to_string(addition));
-}
-
-std::string get_addition_name(const TableAddition& addition) {
-  return get_addition_prefix(addition.table) +
-         (addition.is_default() ? "default " : "constraint ") + addition.name;
-}
 
 std::vector<TableAddition> list_additions(const TableSchema& table,
                                           const SchemaCache::ObjectMap& objects) {
@@ -112,29 +140,94 @@ std::vector<TableAddition> list_additions(const TableSchema& table,
   std::vector<TableAddition> additions;
   for (auto object = objects.lower_bound(prefix);
        object != objects.end() && object->first.starts_with(prefix); ++object) {
-    std::string encoded;
-    std::optional<TableAddition> addition = absl::Base64Unescape(object->second, &encoded)
-                                                ? decode<TableAddition>(encoded)
-                                                : std::nullopt;
+    std::optional<TableAddition> addition = decode_addition(object->first, object->second);
     if (addition && (addition->kind != TableAddition::Kind::kPartialKey ||
-                     std::ranges::count(table.indexes, addition->name, &IndexSchema::name) > 0)) {
+                     std::ranges::any_of(table.indexes, [&](const IndexSchema& index) {
+                       return index.is_ready && index.name == addition->name;
+                     }))) {
       additions.push_back(*std::move(addition));
     }
   }
   return additions;
 }
 
-void remove_orphaned_additions(const SchemaCache& schema, ChangeSqlObjects& removal) {
+ChangeSqlObjects remove_orphaned_table_objects(const SchemaCache& schema) {
+  std::vector<SqlObject> objects;
+  for (const auto& [name, definition] : schema.get_objects()) {
+    if (is_table_object_name(name)) {
+      objects.push_back({name, definition});
+    }
+  }
   std::set<std::string> used_names;
   for (const auto& [table_name, table] : schema.get_tables()) {
-    std::ranges::transform(table->additions, std::inserter(used_names, used_names.end()),
-                           get_addition_name);
+    for (SqlObject& object : list_table_objects(table->get_schema(), objects)) {
+      used_names.insert(std::move(object.name));
+    }
   }
-  for (const auto& [name, definition] : schema.get_objects()) {
-    if (name.starts_with(kAdditionPrefix) && !used_names.contains(name)) {
+  ChangeSqlObjects removal;
+  for (const auto& [name, definition] : objects) {
+    if (!used_names.contains(name)) {
       removal.changes.push_back({name, definition, ""});
     }
   }
+  return removal;
+}
+
+bool is_pending_addition(const TableAddition& addition, const SchemaCache& schema) {
+  return get_definition(schema, get_addition_name(addition)) == encode_addition(addition) &&
+         schema.get_objects().contains(get_validation_name(addition.table, addition.name));
+}
+
+std::vector<SqlObjectChange> list_addition_changes(const TableAddition& addition,
+                                                   bool validates_rows, const SchemaCache& schema) {
+  std::vector<SqlObjectChange> changes{
+      make_object_change(schema, get_addition_name(addition), encode_addition(addition))};
+  if (!addition.is_default()) {
+    const std::string name = get_validation_name(addition.table, addition.name);
+    const std::string validation_id =
+        is_pending_addition(addition, schema)
+            ? get_definition(schema, name)
+            : absl::BytesToHexString(generate_random_bytes(sizeof(std::uint64_t)));
+    changes.push_back(make_object_change(schema, name, validates_rows ? validation_id : ""));
+  }
+  return changes;
+}
+
+void reject_used_identities(const std::set<std::string>& dropped_names, const SchemaCache& schema) {
+  for (const auto& [owner_name, owner] : schema.get_tables()) {
+    for (const TableAddition& addition : dropped_names.contains(owner_name) && !owner->is_staged()
+                                             ? owner->additions
+                                             : std::span<const TableAddition>()) {
+      const std::optional<std::string> sequence = find_identity_sequence(addition);
+      if (const std::string* user =
+              sequence ? find_sequence_user(*sequence, dropped_names, schema) : nullptr) {
+        throw SqlError(
+            sqlstate::kDependentObjectsStillExist,
+            "cannot drop table {} because a default of table {} depends on its sequence {}",
+            owner_name, *user, *sequence);
+      }
+    }
+  }
+}
+
+std::string rename_qualifier(const std::string& text, std::string_view old_name,
+                             const std::string& new_name) {
+  std::string renamed;
+  bool has_qualifier = false;
+  for (TokenReader reader(text); !reader.is_at_end(); renamed += ' ') {
+    if (!reader.is_at_name() || reader.peek_token(1) != ".") {
+      renamed += reader.read_token();
+      continue;
+    }
+    std::vector<std::string> names = reader.read_qualified_name();
+    if (!reader.is_at("(") && names[names.size() - 2] == old_name) {
+      names = {new_name, names.back()};
+      has_qualifier = true;
+    }
+    std::ranges::transform(names, names.begin(), quote_sql_name);
+    renamed += fmt::format("{}", fmt::join(names, "."));
+  }
+  return has_qualifier ? renamed + '\n' : text;
 }
 
 std::optional<Definition> translate_addition(const ParseNode& command, const SqlTable& table,
@@ -169,8 +262,9 @@ std::optional<Definition> translate_addition(const ParseNode& command, const Sql
                                                 other.kind == TableAddition::Kind::kForeignKey);
                                       });
              kind == "AT_DropConstraint" && addition != table.additions.end()) {
-    definition.change =
-        ChangeSqlObjects{{{get_addition_name(*addition), encode_addition(*addition), ""}}};
+    definition.change = ChangeSqlObjects{
+        {make_object_change(schema, get_addition_name(*addition), ""),
+         make_object_change(schema, get_validation_name(addition->table, addition->name), "")}};
   } else {
     return std::nullopt;
   }

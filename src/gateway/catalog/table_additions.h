@@ -13,14 +13,22 @@
 
 namespace tessdb::gateway {
 
-std::string encode_addition(const TableAddition& addition);
-// Returns the valid additions of `table`. Those of a dropped index are not among them.
+// Returns the additions of `table` that writes must keep. A partial key is among them while its
+// index is ready.
 std::vector<TableAddition> list_additions(const TableSchema& table,
                                           const SchemaCache::ObjectMap& objects);
-// Returns the name of its object in the catalog.
-std::string get_addition_name(const TableAddition& addition);
-// Appends the removal of the additions whose table or index has been dropped.
-void remove_orphaned_additions(const SchemaCache& schema, ChangeSqlObjects& removal);
+// Returns the change that removes the objects whose table or index has been dropped.
+ChangeSqlObjects remove_orphaned_table_objects(const SchemaCache& schema);
+// Returns true if the catalog has exactly this constraint, and its validation has not finished.
+bool is_pending_addition(const TableAddition& addition, const SchemaCache& schema);
+// Returns the change that stores `addition`, and for a constraint also that of its validation.
+std::vector<SqlObjectChange> list_addition_changes(const TableAddition& addition,
+                                                   bool validates_rows, const SchemaCache& schema);
+// Throws 2BP01 if a remaining table has a default that uses the identity of a dropped one.
+void reject_used_identities(const std::set<std::string>& dropped_names, const SchemaCache& schema);
+// Returns the expression `text` with `new_name` in the column references that name `old_name`.
+std::string rename_qualifier(const std::string& text, std::string_view old_name,
+                             const std::string& new_name);
 
 // `command` is an AlterTableCmd, and `sql` the text of only its statement. Returns std::nullopt if
 // the command concerns no addition.

@@ -6,12 +6,6 @@
 namespace tessdb::gateway {
 namespace {
 
-constexpr std::string_view kTriggerPrefix = "trigger ";
-
-std::string get_trigger_name_prefix(std::string_view table) {
-  return fmt::format("{}{:?} ", kTriggerPrefix, table);
-}
-
 std::string get_trigger_function_name(const ParseNode& statement) {
   return get_unqualified_name(statement.get_names("funcname"));
 }
@@ -116,34 +110,22 @@ std::vector<std::string> list_trigger_names(std::string_view table,
   return names;
 }
 
+std::string get_trigger_routine_name(const std::string& definition) {
+  const auto tree = parse_stored_definition(definition, "CreateTrigStmt");
+  return get_routine_object_name(get_trigger_function_name(tree->get_statements()[0]), {});
+}
+
 std::vector<std::string> list_calling_triggers(const std::string& routine_name,
                                                const SchemaCache& schema) {
   std::vector<std::string> names;
   for (const auto& [table_name, table] : schema.get_tables()) {
     for (const std::string& name : list_trigger_names(table_name, schema.get_objects())) {
-      const auto tree = parse_stored_definition(schema.get_objects().at(name), "CreateTrigStmt");
-      if (get_routine_object_name(get_trigger_function_name(tree->get_statements()[0]), {}) ==
-          routine_name) {
+      if (get_trigger_routine_name(schema.get_objects().at(name)) == routine_name) {
         names.push_back(name);
       }
     }
   }
   return names;
-}
-
-ChangeSqlObjects remove_orphaned_triggers(const SchemaCache& schema) {
-  std::set<std::string> used_names;
-  for (const auto& [table_name, table] : schema.get_tables()) {
-    const std::vector<std::string> names = list_trigger_names(table_name, schema.get_objects());
-    used_names.insert(names.begin(), names.end());
-  }
-  ChangeSqlObjects removal;
-  for (const auto& [name, definition] : schema.get_objects()) {
-    if (name.starts_with(kTriggerPrefix) && !used_names.contains(name)) {
-      removal.changes.push_back({name, definition, ""});
-    }
-  }
-  return removal;
 }
 
 }  // namespace tessdb::gateway

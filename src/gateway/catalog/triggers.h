@@ -34,7 +34,7 @@ std::vector<std::string> list_trigger_names(std::string_view table,
 // `routine_name` is one too.
 std::vector<std::string> list_calling_triggers(const std::string& routine_name,
                                                const SchemaCache& schema);
-// Returns the change that removes the triggers whose tables do not exist.
-ChangeSqlObjects remove_orphaned_triggers(const SchemaCache& schema);
+// Returns the name in the catalog of the function that the trigger `definition` calls.
+std::string get_trigger_routine_name(const std::string& definition);
 
 }  // namespace tessdb::gateway

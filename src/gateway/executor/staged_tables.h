@@ -35,11 +35,16 @@ class StagedTables {
   Epoch publish_tables(bool waits_for_durability);
 
  private:
+  // Throws 40001 if those of a real table have changed since it was staged.
+  void check_constraints() const;
+  Epoch replace_tables(bool waits_for_durability);
+
   ClusterContext& cluster_;
   SessionTask& task_;
   std::optional<SchemaVersion> unchanged_since_;
   std::vector<TableReplacement> replacements_;
-  std::optional<Epoch> last_epoch_;  // Of a batch.
+  std::map<std::string, std::string> encoded_constraints_;  // By the name of the real table.
+  std::optional<Epoch> last_epoch_;                         // Of a batch.
 };
 
 }  // namespace tessdb::gateway

@@ -54,6 +54,46 @@ std::string encode_row_key(RowView row) {
   return std::string(key.get_view());
 }
 
+bool is_addition_stored(const SqlObjectChange& change, const SchemaCache& schema) {
+  const auto object = schema.get_objects().find(change.name);
+  return object != schema.get_objects().end() && object->second == change.definition;
+}
+
+// Returns the version at which a partial key has its index. Another session may have dropped it.
+std::optional<SchemaVersion> recheck_index(const TableAddition& addition,
+                                           const SchemaCache& schema) {
+  if (addition.kind != TableAddition::Kind::kPartialKey) {
+    return std::nullopt;
+  }
+  if (const auto table = schema.get_tables().find(addition.table);
+      table == schema.get_tables().end() || !table->second->has_ready_index(addition.name)) {
+    throw StaleDefinitionError();
+  }
+  return schema.get_version();
+}
+
+// `start` is the result of list_addition_changes for a constraint.
+std::vector<SqlObjectChange> end_validation(const std::vector<SqlObjectChange>& start,
+                                            bool keeps_constraint) {
+  const SqlObjectChange& constraint = start.at(0);
+  const SqlObjectChange& validation = start.at(1);
+  return {{constraint.name, constraint.definition, keeps_constraint ? constraint.definition : ""},
+          {validation.name, validation.definition, ""}};
+}
+
+// After a conflict or a recovery, the statement's next attempt finds out what is left to do.
+Epoch commit_objects(const std::vector<SqlObjectChange>& changes, const ChangeOptions& options,
+                     ClusterContext& cluster, SessionTask& task, bool waits_for_durability) {
+  try {
+    return change_schema(ChangeSqlObjects{changes}, cluster, task, waits_for_durability, options);
+  } catch (const SqlError& error) {
+    if (error.code != sqlstate::kSerializationFailure) {
+      throw;
+    }
+    throw StaleDefinitionError();
+  }
+}
+
 }  // namespace
 
 void SqlSession::run_internal_query(const Invocation& invocation, const std::string& sql,
@@ -107,27 +147,48 @@ void SqlSession::validate_rows(const Invocation& invocation, const TableAddition
 
 void SqlSession::apply_addition(const Invocation& invocation, const Definition& definition) {
   const TableAddition& addition = definition.addition.value();
-  SqlObjectChange change{get_addition_name(addition), "", encode_addition(addition)};
-  if (const auto object = cluster_.schema.get_objects().find(change.name);
-      object != cluster_.schema.get_objects().end()) {
-    change.expected_definition = object->second;
-  }
-  write_audit_record(describe_change(ChangeSqlObjects{{change}}));
+  const std::vector<SqlObjectChange>& changes = definition.options.object_changes;
+  const bool waits_for_durability = settings_.is_enabled(Setting::kWaitForDurability);
+  const std::optional<TransactionId> previous_commit = task_.get_unreported_commit();
+  write_audit_record(describe_change(ChangeSqlObjects{changes}));
   std::exception_ptr failure;
   try {
-    record_commit(change_schema(ChangeSqlObjects{{change}}, cluster_, task_,
-                                settings_.is_enabled(Setting::kWaitForDurability)));
-    if (definition.validates_rows) {
-      validate_rows(invocation, addition);
+    std::optional<SchemaVersion> checked_version = definition.options.checked_version;
+    if (definition.change) {
+      cluster_.refresh_schema(task_);
+      checked_version = recheck_index(addition, cluster_.schema);
     }
+    // Before protocol version 6, the objects do not commit together with the change.
+    if (!definition.change || !is_addition_stored(changes[0], cluster_.schema)) {
+      record_commit(commit_objects(changes, {checked_version}, cluster_, task_,
+                                   waits_for_durability && !definition.validates_rows));
+    }
+    if (!definition.validates_rows) {
+      return;
+    }
+    task_.set_unreported_commit(previous_commit);
+    // A recovery could undo a write that has removed a violating row.
+    const Epoch generation_end = make_generation_end(last_commit_epoch_.value());
+    validate_rows(invocation, addition);
+    std::ignore = get_transaction().commit_and_restart();
+    record_commit(commit_objects(end_validation(changes, true),
+                                 {.required_epochs = {generation_end}}, cluster_, task_,
+                                 waits_for_durability));
     return;
+  } catch (const StaleDefinitionError&) {
+    throw;
   } catch (const SqlError&) {
+    if (!definition.validates_rows) {
+      throw;
+    }
     failure = std::current_exception();
   }
-  std::swap(change.expected_definition, change.definition);
-  std::ignore = submit_change(ChangeSqlObjects{{change}}, cluster_, task_);
+  // Both fail unless this validation has started, and no session has finished it.
   if (addition.kind == TableAddition::Kind::kPartialKey) {
-    std::ignore = submit_change(DropIndex{addition.table, addition.name}, cluster_, task_);
+    std::ignore = submit_change(DropIndex{addition.table, addition.name}, cluster_, task_,
+                                {.object_changes = end_validation(changes, false)});
+  } else {
+    std::ignore = submit_change(ChangeSqlObjects{end_validation(changes, false)}, cluster_, task_);
   }
   cluster_.schema.mark_outdated();
   std::rethrow_exception(failure);

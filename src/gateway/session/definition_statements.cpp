@@ -6,7 +6,6 @@
 #include "gateway/catalog/foreign_keys.h"
 #include "gateway/catalog/schema_statements.h"
 #include "gateway/catalog/table_additions.h"
-#include "gateway/catalog/triggers.h"
 #include "gateway/executor/schema_change.h"
 #include "gateway/routine/object_statements.h"
 #include "gateway/session/sql_session.h"
@@ -47,6 +46,24 @@ std::optional<CatalogChange> find_name_collision(const CatalogChange& change,
                                                             : std::nullopt;
 }
 
+std::vector<SqlTablePointer> list_truncated_tables(const ParseNode& node,
+                                                   const SchemaCache& schema) {
+  std::vector<SqlTablePointer> tables;
+  std::set<std::string> names;
+  for (const ParseNode& relation : node.get_list("relations")) {
+    names.insert(tables.emplace_back(schema.resolve_table(relation))->get_name());
+  }
+  while (const std::string* child = find_other_child(names, schema)) {
+    if (node.get_text("behavior") != "DROP_CASCADE") {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot truncate a table that \"{}\" references", *child)
+          .with_hint("Truncate both, or use CASCADE.");
+    }
+    names.insert(tables.emplace_back(schema.get_tables().at(*child))->get_name());
+  }
+  return tables;
+}
+
 }  // namespace
 
 // Of two concurrent builds, at least the later one sees the other. If both do, both start again.
@@ -62,20 +79,21 @@ bool SqlSession::undo_name_collision(const CatalogChange& change) {
   return undo && submit_change(*undo, cluster_, task_).is_ok();
 }
 
-// DROP TABLE and DROP INDEX leave their triggers and additions in the catalog.
+// Before protocol version 6, DROP TABLE and DROP INDEX leave their triggers and additions in the
+// catalog.
 bool SqlSession::remove_orphaned_objects(const CatalogChange& change) {
   const auto* creation = std::get_if<CreateTable>(&change);
   if (creation != nullptr ? cluster_.schema.get_tables().contains(creation->schema.name)
                           : !std::holds_alternative<CreateIndex>(change)) {
     return false;
   }
-  ChangeSqlObjects removal = remove_orphaned_triggers(cluster_.schema);
-  remove_orphaned_additions(cluster_.schema, removal);
+  const ChangeSqlObjects removal = remove_orphaned_table_objects(cluster_.schema);
   if (removal.changes.empty()) {
     return false;
   }
-  if (const TransactionResult result = submit_change(removal, cluster_, task_);
-      result.get_code() != ErrorCode::kConflict) {
+  if (const TransactionResult result =
+          submit_change(removal, cluster_, task_, {cluster_.schema.get_version()});
+      result.get_code() != ErrorCode::kConflict && result.get_code() != ErrorCode::kSchemaChanged) {
     throw_if_error(result.get_status());
   }
   return true;
@@ -83,8 +101,12 @@ bool SqlSession::remove_orphaned_objects(const CatalogChange& change) {
 
 std::string SqlSession::execute_definition(const Invocation& invocation) {
   for (std::uint32_t attempt = 0;; ++attempt) {
-    if (std::optional<std::string> command_tag = try_definition(invocation, attempt)) {
-      return *std::move(command_tag);
+    try {
+      if (std::optional<std::string> command_tag = try_definition(invocation, attempt)) {
+        return *std::move(command_tag);
+      }
+    } catch (const StaleDefinitionError&) {
+      cluster_.schema.mark_outdated();
     }
     task_.sleep_for(compute_backoff(attempt, kFirstDefinitionRetryDelay, kMaxDefinitionRetryDelay,
                                     std::random_device()()));
@@ -95,6 +117,7 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
                                                       std::uint32_t attempt) {
   require_write_access(Role::kAdmin);
   cluster_.refresh_schema(task_);
+  const SchemaVersion checked_version = cluster_.schema.get_version();
   const SqlStatement& statement = invocation.statement;
   Definition definition =
       is_object_definition(statement.node)
@@ -105,6 +128,7 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
           : translate_definition(statement.node, cluster_.schema, get_format_context(),
                                  statement.tree->get_sql(),
                                  statement.tree->get_statement_sql(statement.node));
+  definition.options.checked_version = checked_version;
   const bool is_alone =
       invocation.ends_transaction && get_transaction().is_empty() &&
       (!is_object_definition(statement.node) || statement.tree->get_statements().size() == 1);
@@ -137,7 +161,8 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
   std::optional<SqlError> failure;
   try {
     record_commit(change_schema(*definition.change, cluster_, task_,
-                                settings_.is_enabled(Setting::kWaitForDurability)));
+                                settings_.is_enabled(Setting::kWaitForDurability),
+                                definition.options));
   } catch (const SqlError& error) {
     // Another table has got one of its names, or an object has changed, since the gateway checked.
     if (error.code == sqlstate::kSerializationFailure &&
@@ -192,29 +217,26 @@ std::string SqlSession::execute_truncate(const Invocation& invocation) {
   require_write_access(Role::kAdmin);
   settings_.begin_query();
   const ParseNode& node = invocation.statement.node;
-  cluster_.refresh_schema(task_);
   std::vector<SqlTablePointer> tables;
-  std::set<std::string> names;
-  for (const ParseNode& relation : node.get_list("relations")) {
-    names.insert(tables.emplace_back(cluster_.schema.resolve_table(relation))->get_name());
-  }
-  while (const std::string* child = find_other_child(names, cluster_.schema)) {
-    if (node.get_text("behavior") != "DROP_CASCADE") {
-      throw SqlError(sqlstate::kFeatureNotSupported,
-                     "cannot truncate a table that \"{}\" references", *child)
-          .with_hint("Truncate both, or use CASCADE.");
+  while (true) {
+    cluster_.refresh_schema(task_);
+    const ChangeOptions options{cluster_.schema.get_version()};
+    tables = list_truncated_tables(node, cluster_.schema);
+    for (const SqlTablePointer& table : tables) {
+      write_audit_record(describe_change(TruncateTable{table->get_name()}));
     }
-    names.insert(tables.emplace_back(cluster_.schema.get_tables().at(*child))->get_name());
-  }
-  for (const std::string& name : names) {
-    write_audit_record(describe_change(TruncateTable{name}));
-  }
-  if (tables.size() == 1 && invocation.ends_transaction && get_transaction().is_empty() &&
-      !get_transaction().has_id()) {
-    record_commit(
-        change_schema(TruncateTable{tables[0]->get_name(), static_cast<bool>(node["restart_seqs"])},
-                      cluster_, task_, settings_.is_enabled(Setting::kWaitForDurability)));
-    return "TRUNCATE TABLE";
+    if (tables.size() > 1 || !invocation.ends_transaction || !get_transaction().is_empty() ||
+        get_transaction().has_id()) {
+      break;
+    }
+    try {
+      record_commit(change_schema(
+          TruncateTable{tables[0]->get_name(), static_cast<bool>(node["restart_seqs"])}, cluster_,
+          task_, settings_.is_enabled(Setting::kWaitForDurability), options));
+      return "TRUNCATE TABLE";
+    } catch (const StaleDefinitionError&) {
+      continue;
+    }
   }
   if (node["restart_seqs"]) {
     throw_unsupported(

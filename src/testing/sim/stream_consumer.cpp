@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/schema_changer.h"
 #include "common/errors.h"
 #include "engine/program/staged_table_name.h"
 #include "testing/history/workload_schema.h"
@@ -238,6 +239,7 @@ void StreamConsumer::run_load_step(int step, std::uint64_t staging_number) {
   if (!is_loading_) {
     return drop_staged_tables();
   }
+  SchemaChanger::allow_staged_tables(get_client_());
   const std::string staged = make_staged_table_name(kLoadedTable, staging_number);
   const auto continue_load = [=, this](const TransactionResult& result) {
     const bool is_dropped =

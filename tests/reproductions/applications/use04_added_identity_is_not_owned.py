@@ -3,7 +3,6 @@
 TRUNCATE RESTART IDENTITY must restart it, and DROP TABLE must drop it, so that the same statements
 work again. Control: the identity is part of CREATE TABLE.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import Gateway, connect, run_statement, start_cluster
 from reproductions.common import run_reproduction

@@ -3,7 +3,6 @@
 The table has one duplicate, so the statement must fail. Its gateway is killed while it validates
 the rows, and the migration repeats it with IF NOT EXISTS on another gateway. Control: no kill.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import (Gateway, connect, is_error, is_violation,
                                                 kill_gateway_during_validation, run_statement,

@@ -4,7 +4,6 @@ A faulty migration adds a trigger and a default. The operator drops the table, a
 a backup that precedes the migration, or creates it with `tessdb table create`. The control drops
 the trigger and the default before the table.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_reproduction
 

@@ -2,7 +2,6 @@
 
 The predicate is `line.state = 'active'`. The control omits `line.`.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import SUCCESS, check_cases, run_reproduction
 

@@ -4,7 +4,6 @@ The standby stalls during the backfill, and the primary's site is lost while the
 step of the build is in transit. The gateway repeats that step at the promoted site.
 --control loses the site only once the whole backfill is protected.
 """
-# Known issue: expected to fail.
 
 import concurrent.futures
 import signal

@@ -4,7 +4,6 @@ The gateway is paused while its COMMIT waits for the staged rows to be durable. 
 but not protected, and the primary's site is lost. The gateway then replaces the table at the
 promoted site, where the staged table lacks those rows. --control lets the standby keep up.
 """
-# Known issue: expected to fail.
 
 import concurrent.futures
 import signal

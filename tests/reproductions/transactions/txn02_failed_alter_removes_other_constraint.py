@@ -4,7 +4,6 @@ Two sessions run the same migration at once, as two instances of an application 
 One succeeds and the other fails. A violating INSERT must then fail (FK1, FK5, SQL24, SQL7).
 Control: the sessions run it one after the other.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import require, run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

@@ -4,7 +4,6 @@ A block truncates `plan`. A second session creates a table that references `plan
 row. The block then commits. One of the three must fail (FK1, SQL14). Control: the second session
 runs before the block.
 """
-# Known issue: expected to fail.
 
 import concurrent.futures
 

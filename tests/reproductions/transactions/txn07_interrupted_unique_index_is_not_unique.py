@@ -4,7 +4,6 @@ The table has one duplicate. The gateway is killed during CREATE UNIQUE INDEX ..
 another session is refused a new duplicate. The client repeats the statement at another gateway,
 which must fail. Control: no kill.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

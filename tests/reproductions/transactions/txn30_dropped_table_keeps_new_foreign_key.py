@@ -2,7 +2,6 @@
 
 Two sessions send the statements at the same time. Control: the DROP waits for the definition.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

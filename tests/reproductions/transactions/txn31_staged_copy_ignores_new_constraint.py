@@ -4,7 +4,6 @@ A block loads 42 MB into an empty table, as psycopg does by default. Before its 
 session adds a CHECK or a foreign key to that table. One of the two must fail, or the
 rows must obey it. Control: a COPY of 100 rows, which is not staged.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import require, run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway

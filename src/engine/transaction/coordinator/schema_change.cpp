@@ -4,6 +4,7 @@
 
 #include "common/errors.h"
 #include "engine/program/staged_table_name.h"
+#include "engine/program/table_objects.h"
 
 namespace tessdb {
 namespace {
@@ -23,6 +24,18 @@ Status check_exclusive_names(const std::vector<std::string>& names, const Catalo
          std::ranges::any_of(schema.unique_keys, is_exclusive, &UniqueKeySchema::name))) {
       return make_error(ErrorCode::kConflict, "table '{}' uses one of the exclusive names",
                         schema.name);
+    }
+  }
+  return {};
+}
+
+Status check_required_epochs(const std::vector<Epoch>& epochs, const View& view) {
+  for (const Epoch epoch : epochs) {
+    if (is_epoch_lost(view.restart_epochs, epoch) || is_epoch_forked(view, epoch)) {
+      return make_error(ErrorCode::kAborted,
+                        "a cluster recovery or a promotion has discarded commits of generation {}, "
+                        "on which the schema change depends",
+                        epoch.generation);
     }
   }
   return {};
@@ -73,6 +86,9 @@ bool SchemaChange::begin_attempt() {
     retry_attempt();
     return false;
   }
+  if (Status status = check_required_epochs(required_epochs_, environment_.view); !status.is_ok()) {
+    validation_status_ = std::move(status);
+  }
   get_attempt().get_totals().failure.status = validation_status_;
   unsent_partitions_.clear();
   const std::uint32_t partition_count = environment_.topology.get_partition_count();
@@ -87,8 +103,8 @@ bool SchemaChange::begin_attempt() {
 
 bool SchemaChange::validate_change() {
   const ByteView payload = get_request().get_payload();
-  const std::optional<CatalogChange> change = decode<CatalogChange>(payload);
-  if (!change) {
+  const std::optional<ChangeRequest> request = decode_change_request(payload);
+  if (!request) {
     refuse(RefusalReason::kInvalid,
            make_error(ErrorCode::kInvalidArgument, "the schema change of {} bytes is malformed",
                       payload.size()));
@@ -97,18 +113,28 @@ bool SchemaChange::validate_change() {
   const Catalog& catalog = primary_.state.get_catalog();
   schema_version_ = catalog.get_version();
   const Epoch epoch = primary_.state.get_epoch();
-  const Result<Catalog> next = catalog.apply_change(*change, epoch.generation);
+  const auto& [change, options] = *request;
+  required_epochs_ = options.required_epochs;
+  // A client sends options only once it has seen that version 6 is active.
+  const bool is_version_6 = environment_.view.active_version >= kVersion6 || !options.is_empty();
+  const std::vector<CatalogChange> dependents =
+      is_version_6 ? list_dependent_changes(catalog, *request) : std::vector<CatalogChange>();
+  const Result<Catalog> next =
+      options.checked_version && !catalog.has_definitions_of(*options.checked_version)
+          ? make_error(ErrorCode::kSchemaChanged, "the schema has changed since version {}",
+                       *options.checked_version)
+          : catalog.apply_change(change, epoch.generation, dependents);
   validation_status_ = next.get_status();
   if (next.get_code() == ErrorCode::kUnavailable) {
     refuse_unbound_request(validation_status_);
     return false;
   }
-  if (const auto* creation = std::get_if<CreateTable>(&*change);
+  if (const auto* creation = std::get_if<CreateTable>(&change);
       next.is_ok() && creation != nullptr) {
     validation_status_ = check_exclusive_names(creation->exclusive_names, catalog);
   }
   required_durable_epoch_ = next.is_ok() && catalog.must_be_durable_before(*next) ? epoch : Epoch();
-  logged_change_ = encode_logged_change(payload, epoch.generation);
+  logged_change_ = encode_logged_change(encode_to_string(change), epoch.generation, dependents);
   return true;
 }
 

@@ -25,6 +25,7 @@ class SchemaChange final : public RunningTransaction {
   Epoch required_durable_epoch_;
   std::string logged_change_;
 
+  std::vector<Epoch> required_epochs_;  // As in ChangeOptions.
   std::vector<PartitionId> unsent_partitions_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/program/staged_table_name.h"
+#include "engine/program/table_objects.h"
 #include "engine/transaction/test_client.h"
 
 namespace tessdb::transaction_testing {
@@ -25,6 +27,42 @@ TEST_F(SchemaChangeTest, InvalidChangeAborts) {
   EXPECT_EQ(find_code(send_schema_change(CreateTable{make_account_schema()})),
             ErrorCode::kAlreadyExists);
   EXPECT_THAT(list_versions(), ElementsAre(1, 1, 1, 1));
+}
+
+TEST_F(SchemaChangeTest, CheckedVersionIsStaleOnlyAfterAChangeOfADefinition) {
+  const ChangeOptions options{.checked_version = SchemaVersion{1}};
+  TableSchema staged = make_account_schema();
+  staged.name = make_staged_table_name("account", 1);
+  send_schema_change(TruncateTable{"account"});
+  send_schema_change(CreateTable{staged});
+  send_schema_change(ReplaceTables{{{"account", staged.name}}});
+  EXPECT_EQ(find_code(send_checked_change(add_limit, options)), ErrorCode::kOk);
+  EXPECT_EQ(find_code(send_checked_change(DropTable{"account"}, options)),
+            ErrorCode::kSchemaChanged);
+  EXPECT_EQ(find_code(send_checked_change(DropTable{"account"}, {SchemaVersion{6}})),
+            ErrorCode::kSchemaChanged);
+  EXPECT_THAT(list_versions(), ElementsAre(5, 5, 5, 5));
+}
+
+TEST_F(SchemaChangeTest, ObjectChangesCommitWithTheChangeOrNotAtAll) {
+  EXPECT_EQ(find_code(send_checked_change(add_limit, {.object_changes = {{"f", "absent", "1"}}})),
+            ErrorCode::kConflict);
+  EXPECT_EQ(find_code(send_checked_change(add_limit, {.object_changes = {{"f", "", "1"}}})),
+            ErrorCode::kOk);
+  EXPECT_THAT(list_versions(), ElementsAre(2, 2, 2, 2));
+  EXPECT_THAT(get_state({3}).get_catalog().get_sql_objects(), ElementsAre(SqlObject{"f", "1"}));
+}
+
+TEST_F(SchemaChangeTest, TableNeitherLeavesNorInheritsObjects) {
+  const SqlObject other{get_trigger_name_prefix("account 2") + "audit", "1"};
+  send_schema_change(ChangeSqlObjects{{{get_trigger_name_prefix("account") + "audit", "", "2"},
+                                       {get_trigger_name_prefix("copy") + "orphan", "", "3"},
+                                       {other.name, "", other.definition}}});
+  TableSchema schema = make_account_schema();
+  schema.name = "copy";
+  send_schema_change(DropTable{"account"});
+  send_schema_change(CreateTable{schema});
+  EXPECT_THAT(get_state({3}).get_catalog().get_sql_objects(), ElementsAre(other));
 }
 
 TEST_F(SchemaChangeTest, ReplacementOfAnEmptyTableChecksEveryPartition) {

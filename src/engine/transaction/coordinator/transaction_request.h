@@ -44,7 +44,7 @@ class TransactionRequest {
   }
 
   [[nodiscard]] const ExecuteRequest& get_fields() const { return fields_; }
-  // Returns the encoded ExecuteRequest or CatalogChange.
+  // Returns the encoded ExecuteRequest or ChangeRequest.
   [[nodiscard]] ByteView get_payload() const { return payload_; }
   [[nodiscard]] const BoundProgram* get_binding() const { return binding_; }
   [[nodiscard]] bool changes_catalog() const { return program_ == nullptr; }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/schema_changer.h"
 #include "protocol/log_read_messages.h"
 #include "testing/sim/site_pair.h"
 
@@ -77,6 +78,35 @@ TEST_F(StandbyTest, PromotionContinuesFromMemoryAndClientsFollow) {
   ASSERT_NO_FATAL_FAILURE(start_sites());
   ASSERT_NO_FATAL_FAILURE(fail_over());
   EXPECT_EQ(sites_->sum_metric(1, "continued_restores_total"), 16);
+  ASSERT_SITE_OK(sites_->finish());
+}
+
+TEST_F(StandbyTest, SchemaChangeFailsIfAPromotionHasDiscardedItsEpoch) {
+  ASSERT_NO_FATAL_FAILURE(start_sites());
+  const auto create_object = [&](const std::string& name, std::vector<Epoch> required_epochs) {
+    std::optional<TransactionResult> result;
+    SchemaChanger::submit_change(
+        sites_->get_client(sites_->get_client_hosts().front()).get_library(),
+        {ChangeSqlObjects{{{name, "", "1"}}}, {.required_epochs = std::move(required_epochs)}},
+        [&](const TransactionResult& reply) { result = reply; });
+    while (!result) {
+      sites_->run_for(10ms);
+    }
+    return *result;
+  };
+  const Epoch kept_epoch = create_object("kept", {}).get_epoch();
+  sites_->run_for(500ms);
+  ASSERT_SITE_OK(sites_->wait_until_protected());
+  const std::size_t standby_site = sites_->get_standby_site();
+  sites_->cut_power(standby_site);
+  const Epoch lost_epoch = create_object("lost", {kept_epoch}).get_epoch();
+  sites_->run_for(500ms);
+  sites_->cut_power(sites_->get_primary_site());
+  sites_->start_site(standby_site);
+  sites_->run_for(2s);
+  ASSERT_NO_FATAL_FAILURE(fail_over());
+  EXPECT_EQ(create_object("a", {kept_epoch, lost_epoch}).get_code(), ErrorCode::kAborted);
+  EXPECT_EQ(create_object("b", {kept_epoch}).get_code(), ErrorCode::kOk);
   ASSERT_SITE_OK(sites_->finish());
 }
 

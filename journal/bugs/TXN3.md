@@ -1,0 +1,1 @@
+See [TXN30](TXN30.md).
