@@ -53,7 +53,8 @@ Status print_manifest(
 
 Status run_backup(Client& client, const BackupOptions& options) {
   const Result<transfer::BackupManifest> manifest = transfer::create_backup(
-      client, options.tables, options.path, options.max_mebibytes_per_second * kMiB);
+      client, options.tables, options.path, options.max_mebibytes_per_second * kMiB,
+      /*is_cancelled=*/nullptr, /*omits_restoring_tables=*/true);
   return transfer::writes_to_stream(options.path, stdout) ? manifest.get_status()
                                                           : print_manifest(manifest, options);
 }
@@ -151,6 +152,10 @@ Status run_restore(Client& client, const BackupOptions& options) {
   TESSDB_ASSIGN_OR_RETURN(report, is_archive_path(options.path) || !options.target.empty()
                                       ? restore_archive(client, options, restore, extra_fields)
                                       : transfer::restore_backup(client, options.path, restore));
+  for (const std::string& omission : report.omissions) {
+    extra_fields["omissions"].push_back(omission);
+    fmt::print(stderr, "{}\n", omission);
+  }
   for (const auto& [table, count] : report.expired_row_counts) {
     if (count > 0) {
       extra_fields["expired_row_counts"][table] = count;

@@ -1,2 +1,2 @@
 find_package(absl REQUIRED)
-tessdb_add_component(transfer DEPENDS absl::strings tessdb_client tessdb_migration tessdb_text)
+tessdb_add_component(transfer DEPENDS absl::strings tessdb_client tessdb_gateway tessdb_migration tessdb_text)

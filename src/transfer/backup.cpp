@@ -1,39 +1,62 @@
 #include "transfer/backup.h"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "common/errors.h"
 #include "engine/program/sequences.h"
 #include "engine/program/staged_table_name.h"
+#include "engine/program/table_objects.h"
 #include "transfer/durable_wait.h"
 #include "transfer/progress.h"
+#include "transfer/saved_objects.h"
 #include "transfer/snapshot_reader.h"
 
 namespace tessdb::transfer {
 namespace {
 
-Result<SchemaSnapshot> select_tables(Client& client, const std::vector<std::string>& names) {
+struct BackupScope {
+  const std::vector<std::string>& table_names;
+  bool omits_restoring_tables = false;
+  std::set<std::string> omitted_tables{};  // Of the last selection. They are being restored.
+};
+
+Result<SchemaSnapshot> select_tables(Client& client, BackupScope& scope) {
   TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
-  for (const std::string& name : names) {
+  scope.omitted_tables.clear();
+  std::set<std::string> names;
+  for (const std::string& name : scope.table_names) {
     if (std::ranges::count(schema.tables, name, &TableSchema::name) == 0) {
       return make_error(ErrorCode::kUnknownTable, "table '{}' does not exist", name);
     }
+    names.insert(name);
+    std::ranges::move(list_identity_sequences(name, schema.sql_objects),
+                      std::inserter(names, names.end()));
   }
   SchemaSnapshot selection;
   for (std::size_t index = 0; index < schema.tables.size(); ++index) {
     TableSchema& table = schema.tables[index];
-    if (is_staged_table_name(table.name) ||
-        (!names.empty() && std::ranges::count(names, table.name) == 0)) {
+    if (is_staged_table_name(table.name) || (!names.empty() && !names.contains(table.name))) {
+      continue;
+    }
+    if (table.restore_id != 0 && names.empty() && scope.omits_restoring_tables) {
+      scope.omitted_tables.insert(table.name);
       continue;
     }
     selection.tables.push_back(remove_unfinished_indexes(std::move(table)));
     selection.sequence_ids.push_back(schema.sequence_ids[index]);
   }
-  if (names.empty()) {
-    selection.sql_objects = std::move(schema.sql_objects);
-  }
+  selection.sql_objects = select_saved_objects(selection.tables, schema.sql_objects, names.empty());
   return selection;
+}
+
+std::vector<ScanQuery> build_backup_queries(std::vector<TableSchema> tables,
+                                            const BackupScope& scope) {
+  for (TableSchema& table : tables) {
+    table.name += !scope.omits_restoring_tables && table.restore_id != 0 ? kRestoringSuffix : "";
+  }
+  return build_table_queries(tables);
 }
 
 // `read` is the result of build_sequence_read. Until the first reservation after a cluster recovery
@@ -91,22 +114,24 @@ std::string encode_without_indexes(std::vector<TableSchema> tables) {
   return encode_to_string(tables);
 }
 
-Status write_snapshot(Client& client, const std::vector<std::string>& table_names,
-                      BackupWriter& writer, ProgressPrinter& progress) {
-  TESSDB_ASSIGN_OR_RETURN(schema, select_tables(client, table_names));
+Status write_snapshot(Client& client, BackupScope& scope, BackupWriter& writer,
+                      ProgressPrinter& progress) {
+  TESSDB_ASSIGN_OR_RETURN(schema, select_tables(client, scope));
   const std::vector<TableSchema>& tables = schema.tables;
   if (tables.empty()) {
-    return {ErrorCode::kFailedPrecondition, "the cluster has no table"};
+    return {ErrorCode::kFailedPrecondition, scope.omitted_tables.empty()
+                                                ? "the cluster has no table"
+                                                : "every table is being restored"};
   }
   // A dropped table fails these calls, so the schema is compared before their errors are returned.
-  Result<ScanCursor> opened = client.open_scan(build_table_queries(tables));
+  Result<ScanCursor> opened = client.open_scan(build_backup_queries(tables, scope));
   // The first page proves that the epoch has ended, so the later schema includes all its changes.
   Result<ScanPage> page =
       opened.is_ok() ? client.read_scan_page(*opened) : Result<ScanPage>(opened.get_status());
   const Result<std::vector<SequenceValue>> sequences =
       opened.is_ok() ? read_sequences(client, tables)
                      : Result<std::vector<SequenceValue>>(opened.get_status());
-  TESSDB_ASSIGN_OR_RETURN(later_schema, select_tables(client, table_names));
+  TESSDB_ASSIGN_OR_RETURN(later_schema, select_tables(client, scope));
   if (encode_without_indexes(later_schema.tables) != encode_without_indexes(tables) ||
       later_schema.sequence_ids != schema.sequence_ids ||
       later_schema.sql_objects != schema.sql_objects) {
@@ -133,18 +158,20 @@ Status write_snapshot(Client& client, const std::vector<std::string>& table_name
 
 Result<BackupManifest> create_backup(Client& client, const std::vector<std::string>& table_names,
                                      const std::string& path, std::uint64_t max_bytes_per_second,
-                                     const std::atomic<bool>* is_cancelled) {
+                                     const std::atomic<bool>* is_cancelled,
+                                     bool omits_restoring_tables) {
   if (writes_to_nonempty_file(path)) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "the output {} is redirected to a file that is not empty; a backup cannot be appended",
         path);
   }
+  BackupScope scope{table_names, omits_restoring_tables};
   BackupManifest manifest;
   const auto write_file = [&](OutputFile& file) {
     BackupWriter writer(make_paced_writer(file, max_bytes_per_second, is_cancelled));
     ProgressPrinter progress("writing the backup", writes_to_stream(path, stderr));
-    TESSDB_RETURN_IF_ERROR(write_snapshot(client, table_names, writer, progress));
+    TESSDB_RETURN_IF_ERROR(write_snapshot(client, scope, writer, progress));
     manifest = writer.get_manifest();
     TESSDB_RETURN_IF_ERROR(file.flush());
     // A file that fails the verification must not replace the previous backup.
@@ -153,6 +180,9 @@ Result<BackupManifest> create_backup(Client& client, const std::vector<std::stri
                : verify_backup(file.get_temporary_path()).get_status();
   };
   TESSDB_RETURN_IF_ERROR(write_snapshot_file(path, write_file));
+  for (const std::string& table : scope.omitted_tables) {
+    fmt::print(stderr, "{}: the table is not in the backup, because it is being restored\n", table);
+  }
   return manifest;
 }
 

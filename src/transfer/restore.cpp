@@ -1,22 +1,20 @@
 #include "transfer/restore.h"
 
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-
 #include <deque>
 #include <filesystem>
 #include <set>
 #include <thread>
 
+#include "client/schema_changer.h"
 #include "common/errors.h"
-#include "common/user_text.h"
-#include "engine/program/hidden_tables.h"
 #include "engine/program/sequences.h"
 #include "engine/program/table.h"
+#include "engine/program/table_objects.h"
 #include "transfer/backup.h"
 #include "transfer/bulk_loader.h"
 #include "transfer/durable_wait.h"
 #include "transfer/progress.h"
+#include "transfer/restore_selection.h"
 #include "transfer/snapshot_reader.h"
 
 namespace tessdb::transfer {
@@ -63,22 +61,81 @@ Status create_tables(Client& client, const BackupManifest& manifest,
   return {};
 }
 
-// An object that exists with the same definition stays, so a restore can be resumed.
-Result<std::vector<SqlObjectChange>> list_missing_objects(Client& client,
-                                                          const BackupManifest& manifest) {
-  TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
-  std::vector<SqlObjectChange> changes;
+// A function, type or view that exists with the same definition stays, so a restore can be resumed.
+Status check_existing_objects(const BackupManifest& manifest, const SchemaSnapshot& target) {
+  const auto has_table = [](const std::vector<TableSchema>& tables, const std::string& name) {
+    return std::ranges::count(tables, name, &TableSchema::name) > 0;
+  };
   for (const SqlObject& object : manifest.sql_objects) {
-    const auto existing =
-        std::ranges::lower_bound(schema.sql_objects, object.name, {}, &SqlObject::name);
-    if (existing == schema.sql_objects.end() || existing->name != object.name) {
-      changes.push_back({object.name, "", object.definition});
-    } else if (*existing != object) {
+    if (const SqlObject* existing = find_sql_object(target.sql_objects, object.name);
+        existing != nullptr && *existing != object && !is_table_object_name(object.name)) {
       return make_error(ErrorCode::kAlreadyExists,
                         "{} exists with another definition; drop it first", object.name);
     }
   }
-  return changes;
+  for (const TableSchema& table : manifest.tables) {
+    if (find_sql_object(target.sql_objects, get_view_object_name(table.name)) != nullptr &&
+        !has_table(target.tables, table.name)) {
+      return make_error(ErrorCode::kAlreadyExists, "view '{}' exists; drop it first", table.name);
+    }
+  }
+  for (const TableSchema& table : target.tables) {
+    if (find_sql_object(manifest.sql_objects, get_view_object_name(table.name)) != nullptr &&
+        !has_table(manifest.tables, table.name)) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "table '{}' exists, and the backup has a view of that name; drop it first",
+                        table.name);
+    }
+  }
+  return {};
+}
+
+// Returns the change after which the restored tables own exactly the objects of the backup.
+ChangeSqlObjects list_object_changes(const BackupManifest& manifest, const SchemaSnapshot& target) {
+  ChangeSqlObjects change;
+  for (const SqlObject& object : manifest.sql_objects) {
+    const SqlObject* existing = find_sql_object(target.sql_objects, object.name);
+    change.changes.push_back(
+        {object.name, existing != nullptr ? existing->definition : "", object.definition});
+  }
+  for (const TableSchema& table : manifest.tables) {
+    for (const auto& [name, definition] : list_named_objects(table.name, target.sql_objects)) {
+      if (find_sql_object(manifest.sql_objects, name) == nullptr) {
+        change.changes.push_back({name, definition, ""});
+      }
+    }
+  }
+  return change;
+}
+
+Result<Epoch> make_durable_change(Client& client, ChangeRequest request) {
+  std::optional<TransactionResult> result;
+  SchemaChanger::submit_change(client, std::move(request),
+                               [&](const TransactionResult& reply) { result = reply; });
+  while (!result) {
+    client.poll(1s);
+  }
+  TESSDB_RETURN_IF_ERROR(result->get_status());
+  TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(client, result->get_epoch()));
+  return result->get_epoch();
+}
+
+// The tables exist, so no gateway takes their objects for orphaned ones any more.
+Status restore_objects(Client& client, const BackupManifest& manifest, std::vector<Epoch>& epochs) {
+  while (true) {
+    TESSDB_ASSIGN_OR_RETURN(target, client.get_schema());
+    TESSDB_RETURN_IF_ERROR(check_existing_objects(manifest, target));
+    ChangeSqlObjects change = list_object_changes(manifest, target);
+    if (change.changes.empty()) {
+      return {};
+    }
+    if (const Result<Epoch> epoch = make_durable_change(client, {std::move(change)});
+        epoch.get_code() != ErrorCode::kConflict) {
+      TESSDB_RETURN_IF_ERROR(epoch.get_status());
+      epochs.push_back(*epoch);
+      return {};
+    }
+  }
 }
 
 // Returns the IDs of the tables of `manifest`, with 0 for those that do not exist.
@@ -106,73 +163,8 @@ Status check_tables_kept(Client& client, const BackupManifest& manifest,
   return {};
 }
 
-using TableIndexes = std::vector<std::optional<std::size_t>>;
-
-// A copy beside its original must not share the names of its indexes, which SQL keeps unique, or
-// its foreign keys, which would restrict the live tables.
-void rename_table(TableSchema& table, const std::string& name) {
-  const auto rename_part = [&](std::string& part) {
-    const std::size_t prefix_size = part.starts_with(table.name + '_') ? table.name.size() + 1 : 0;
-    part = name + '_' + part.substr(prefix_size);
-  };
-  std::ranges::for_each(table.unique_keys, rename_part, &UniqueKeySchema::name);
-  std::ranges::for_each(table.indexes, rename_part, &IndexSchema::name);
-  if (!table.annotation.empty()) {
-    rename_part(table.annotation);
-  }
-  for (ColumnSchema& column : table.columns) {
-    std::vector<std::string> lines = absl::StrSplit(column.annotation, '\n');
-    std::erase_if(lines,
-                  [](const std::string& line) { return line.starts_with("sql_foreign_key:"); });
-    column.annotation = absl::StrJoin(lines, "\n");
-  }
-  table.name = name;
-}
-
-// The commands of 0.3.0 save hidden tables like any other. Their rows refer to the tables of
-// another cluster. Returns the remaining index of each table of the file.
-Result<TableIndexes> select_restored_tables(BackupManifest& manifest,
-                                            const std::map<std::string, std::string>& new_names) {
-  for (const auto& [name, new_name] : new_names) {
-    if (std::ranges::count(manifest.tables, name, &TableSchema::name) == 0) {
-      return make_error(ErrorCode::kUnknownTable, "the backup has no table {}",
-                        quote_excerpt(name));
-    }
-  }
-  const auto is_omitted = [&](const std::string& name) {
-    return is_hidden_table(name) || (!new_names.empty() && !new_names.contains(name));
-  };
-  TableIndexes indexes;
-  for (std::ptrdiff_t index = 0; index < std::ssize(manifest.tables);) {
-    if (is_omitted(manifest.tables[index].name)) {
-      manifest.tables.erase(manifest.tables.begin() + index);
-      manifest.digests.erase(manifest.digests.begin() + index);
-      indexes.emplace_back();
-    } else {
-      indexes.emplace_back(index++);
-    }
-  }
-  if (new_names.empty()) {
-    return indexes;
-  }
-  std::erase_if(manifest.sequences,
-                [&](const SequenceValue& sequence) { return is_omitted(sequence.table); });
-  for (SequenceValue& sequence : manifest.sequences) {
-    sequence.table = new_names.at(sequence.table);
-  }
-  for (TableSchema& table : manifest.tables) {
-    if (const std::string& name = new_names.at(table.name); name != table.name) {
-      rename_table(table, name);
-    }
-  }
-  manifest.sql_objects.clear();
-  // The end of a restore opens every table with its ID.
-  manifest.id = hash_partition_key(encode_to_string(manifest.id, new_names)) | 1;
-  return indexes;
-}
-
 Status load_rows(Client& client, const std::string& path, const std::vector<TableSchema>& tables,
-                 const TableIndexes& indexes) {
+                 const std::vector<std::optional<std::size_t>>& indexes) {
   std::deque<BulkLoader> loaders;
   for (const TableSchema& table : tables) {
     loaders.emplace_back(client, table);
@@ -195,7 +187,8 @@ Status load_rows(Client& client, const std::string& path, const std::vector<Tabl
   return {};
 }
 
-Status advance_sequences(Client& client, const std::vector<SequenceValue>& sequences) {
+Status advance_sequences(Client& client, const std::vector<SequenceValue>& sequences,
+                         std::vector<Epoch>& required_epochs) {
   std::set<Epoch> epochs;
   for (const SequenceValue& sequence : sequences) {
     const TransactionResult result = client.execute(
@@ -205,6 +198,7 @@ Status advance_sequences(Client& client, const std::vector<SequenceValue>& seque
   }
   for (const Epoch epoch : epochs) {
     TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(client, epoch));
+    required_epochs.push_back(epoch);
   }
   return {};
 }
@@ -224,7 +218,8 @@ std::uint64_t count_expired_rows(const ScanPage& page, const TableSchema& table,
 Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tables,
                             const std::vector<TableDigest>& expected_digests,
                             std::vector<std::string>& trimmed_tables,
-                            std::vector<std::uint64_t>& expired_counts) {
+                            std::vector<std::uint64_t>& expired_counts,
+                            std::vector<Epoch>& required_epochs) {
   expired_counts.assign(tables.size(), 0);
   std::vector<bool> has_padding(tables.size());
   std::vector<TableDigest> digests(tables.size());
@@ -264,18 +259,20 @@ Status compare_with_cluster(Client& client, const std::vector<TableSchema>& tabl
       trimmed_tables.push_back(name.substr(0, name.size() - kRestoringSuffix.size()));
     }
   }
-  return wait_for_durable_epoch(client, epoch);
+  TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(client, epoch));
+  required_epochs.push_back(epoch);
+  return {};
 }
 
-// `start` begins a schema change, and passes its result to the callback.
-Status make_durable_change(Client& client, const std::function<void(TransactionCallback)>& start) {
-  std::optional<TransactionResult> result;
-  start([&](const TransactionResult& reply) { result = reply; });
-  while (!result) {
-    client.poll(1s);
-  }
-  return result->is_ok() ? wait_for_durable_epoch(client, result->get_epoch())
-                         : result->get_status();
+// A promotion can discard durable `epochs`, so the cluster checks them when it opens the tables.
+Status open_tables(Client& client, FinishRestore change, std::vector<Epoch> epochs) {
+  const Status status =
+      make_durable_change(client, {std::move(change), {.required_epochs = std::move(epochs)}})
+          .get_status();
+  return status.get_code() == ErrorCode::kAborted
+             ? make_error(ErrorCode::kAborted, "{}; run the command again with --resume",
+                          status.get_message())
+             : status;
 }
 
 // The servers remove the trailing spaces that release 0.1.0 stored in char columns.
@@ -301,32 +298,30 @@ Result<RestoreReport> restore_backup(Client& client, const std::string& path,
                       "{} is a stream; expected a file, because it is read twice", path);
   }
   TESSDB_ASSIGN_OR_RETURN(manifest, verify_backup(path));
-  TESSDB_ASSIGN_OR_RETURN(indexes, select_restored_tables(manifest, options.new_names));
-  TESSDB_ASSIGN_OR_RETURN(missing_objects, list_missing_objects(client, manifest));
+  TESSDB_ASSIGN_OR_RETURN(target, client.get_schema());
+  TESSDB_ASSIGN_OR_RETURN(selection, select_restored_parts(manifest, options.new_names, target));
+  TESSDB_RETURN_IF_ERROR(check_existing_objects(manifest, target));
   TESSDB_RETURN_IF_ERROR(create_tables(client, manifest, options));
-  if (!missing_objects.empty()) {
-    TESSDB_RETURN_IF_ERROR(make_durable_change(client, [&](TransactionCallback callback) {
-      client.change_sql_objects_async(missing_objects, std::move(callback));
-    }));
-  }
+  std::vector<Epoch> epochs;  // Of the work that the comparison does not confirm, and its own.
+  TESSDB_RETURN_IF_ERROR(restore_objects(client, manifest, epochs));
   TESSDB_ASSIGN_OR_RETURN(table_ids, fetch_table_ids(client, manifest));
-  TESSDB_RETURN_IF_ERROR(advance_sequences(client, manifest.sequences));
+  TESSDB_RETURN_IF_ERROR(advance_sequences(client, manifest.sequences, epochs));
   std::vector<TableSchema> tables = manifest.tables;
   for (TableSchema& table : tables) {
     table.name += kRestoringSuffix;
   }
-  TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables, indexes));
+  TESSDB_RETURN_IF_ERROR(load_rows(client, path, tables, selection.table_indexes));
   std::vector<std::string> trimmed_tables;
   std::vector<std::uint64_t> expired_counts;
   TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] {
-    return compare_with_cluster(client, tables, manifest.digests, trimmed_tables, expired_counts);
+    return compare_with_cluster(client, tables, manifest.digests, trimmed_tables, expired_counts,
+                                epochs);
   }));
   TESSDB_RETURN_IF_ERROR(check_tables_kept(client, manifest, table_ids));
-  TESSDB_RETURN_IF_ERROR(make_durable_change(client, [&](TransactionCallback callback) {
-    client.finish_restore_async(manifest.id, std::move(callback), trimmed_tables);
-  }));
+  TESSDB_RETURN_IF_ERROR(open_tables(client, {manifest.id, trimmed_tables}, std::move(epochs)));
   TESSDB_RETURN_IF_ERROR(wait_for_char_migration(client, manifest.tables));
-  RestoreReport report{std::move(manifest)};
+  RestoreReport report{.manifest = std::move(manifest),
+                       .omissions = std::move(selection.omissions)};
   for (std::size_t index = 0; index < tables.size(); ++index) {
     if (const TableSchema& table = report.manifest.tables[index]; !table.expiry_column.empty()) {
       report.expired_row_counts[table.name] = expired_counts[index];

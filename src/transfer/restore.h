@@ -12,14 +12,15 @@ struct RestoreOptions {
   bool is_resuming = false;
   bool keeps_expired_rows = false;  // The tables are created without an expiry column.
   // The tables to restore, each with the name that it gets. If it is empty, all are, and also the
-  // SQL objects.
+  // functions, types and views.
   std::map<std::string, std::string> new_names;
 };
 
 struct RestoreReport {
   BackupManifest manifest;
   // For the tables of the backup that have an expiry column: the rows that are past their time.
-  std::map<std::string, std::uint64_t> expired_row_counts;
+  std::map<std::string, std::uint64_t> expired_row_counts{};
+  std::vector<std::string> omissions{};  // As in RestoreSelection.
 };
 
 // Verifies the file, creates its tables, loads the rows, compares a snapshot of the tables with the

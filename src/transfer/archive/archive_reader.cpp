@@ -5,10 +5,12 @@
 #include "common/user_text.h"
 #include "engine/program/hidden_tables.h"
 #include "engine/program/sequences.h"
+#include "engine/program/table_objects.h"
 #include "transfer/archive/row_changes.h"
 #include "transfer/archive/segment_file.h"
 #include "transfer/backup.h"
 #include "transfer/progress.h"
+#include "transfer/saved_objects.h"
 #include "transfer/value_text.h"
 
 namespace tessdb::transfer {
@@ -157,9 +159,14 @@ class BackupMerger {
 
   Status select_tables(const std::set<std::string>& names) {
     const Catalog& catalog = collector_.get_catalog();
+    std::set<std::string> selected_names = names;
+    for (const std::string& name : names) {
+      std::ranges::move(list_identity_sequences(name, catalog.get_sql_objects()),
+                        std::inserter(selected_names, selected_names.end()));
+    }
     for (const auto& [name, table] : catalog.get_tables()) {
       if (!is_hidden_table(name) && !is_staged_table_name(name) && table->schema.restore_id == 0 &&
-          (names.empty() || names.contains(name))) {
+          (names.empty() || selected_names.contains(name))) {
         tables_.push_back({table.get(), collector_.find_changes(table->id)});
       }
     }
@@ -170,7 +177,7 @@ class BackupMerger {
                           quote_excerpt(name), format_point(collector_.get_point()));
       }
     }
-    sql_objects_ = names.empty() ? catalog.get_sql_objects() : std::vector<SqlObject>();
+    includes_functions_ = names.empty();
     return tables_.empty() ? make_error(ErrorCode::kFailedPrecondition, "no table exists at {}",
                                         format_point(collector_.get_point()))
                            : Status();
@@ -238,7 +245,9 @@ class BackupMerger {
         }
       }
     }
-    return writer_.write_header(collector_.get_point().epoch, schemas, sequences, sql_objects_);
+    const std::vector<SqlObject> objects = select_saved_objects(
+        schemas, collector_.get_catalog().get_sql_objects(), includes_functions_);
+    return writer_.write_header(collector_.get_point().epoch, schemas, sequences, objects);
   }
 
   std::int64_t find_sequence_value(const BackupManifest& backup, const Table& table,
@@ -291,7 +300,7 @@ class BackupMerger {
   BackupWriter writer_;
   std::vector<Target> tables_;
   std::vector<Source> sources_;
-  std::vector<SqlObject> sql_objects_;
+  bool includes_functions_ = false;
   std::vector<ValueView> values_;
   ProgressPrinter progress_{"applying the changes"};
 };

@@ -3,7 +3,6 @@
 After the backup, a bad deployment adds a trigger and a default. The operator drops the table, as
 `restore` demands, and restores the backup. Control: the trigger and the default are never added.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import require, run_reproduction

@@ -4,7 +4,6 @@ The tables are defined as pg_dump defines them: the foreign key, the default and
 from ALTER TABLE. They are restored under their own names into a new cluster. A warning that names
 the omission also passes. Control: the backup has no --tables.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import require, run_reproduction

@@ -5,7 +5,6 @@ The manual lists the loss of the foreign key, the check and the partial unique i
 of the added default. A warning or a refusal with the word "constraint" or the index's name passes.
 Control: the backup is restored whole, without a new name.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import require, run_reproduction

@@ -3,7 +3,6 @@
 One row violates the CHECK, so ALTER TABLE fails with 23514 after its scan of the table. The backup
 starts during that scan. Control: it starts after the statement has failed.
 """
-# Known issue: expected to fail.
 
 import concurrent.futures
 import time

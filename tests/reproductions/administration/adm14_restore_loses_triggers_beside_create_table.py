@@ -4,7 +4,6 @@ The operator drops the tables and restores the backup, while an application crea
 table. The restore is paused for that statement only to fix the order. Control: the application
 creates its table after the restore.
 """
-# Known issue: expected to fail.
 
 import signal
 import time

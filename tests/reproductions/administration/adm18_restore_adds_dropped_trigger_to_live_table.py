@@ -3,7 +3,6 @@
 Table `account` with a trigger is dropped before the backup, so the backup has only `tariff`. A new
 `account` is in use when the operator drops and restores `tariff`. Control: there was no trigger.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster
 from reproductions.common import require, run_reproduction

@@ -3,7 +3,6 @@
 The operator starts the manual's undo procedure, and its `restore --tables account=saved` is killed.
 The live table is unaffected, and needs its backups. Control: the restore completes.
 """
-# Known issue: expected to fail.
 
 import signal
 

@@ -2,7 +2,6 @@
 
 Its generated column names the table, as PostgreSQL permits. Control: it names only the column.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import require, run_reproduction

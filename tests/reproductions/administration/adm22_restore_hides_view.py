@@ -2,7 +2,6 @@
 
 Control: the copy gets an unused name.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import run_reproduction

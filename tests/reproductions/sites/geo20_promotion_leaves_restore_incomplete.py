@@ -4,7 +4,6 @@ The standby stalls during the load. The primary's site is lost just after the co
 the rows, and the command is paused until the promotion. It then ends the restore at the promoted
 site. The link's delay widens that window of one round trip. --control does not stall the standby.
 """
-# Known issue: expected to fail.
 
 import signal
 import time

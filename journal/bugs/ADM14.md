@@ -1,0 +1,1 @@
+See [ADM1](ADM1.md).

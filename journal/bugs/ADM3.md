@@ -1,0 +1,1 @@
+See [ADM2](ADM2.md).

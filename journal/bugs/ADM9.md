@@ -1,0 +1,1 @@
+See [TXN7](TXN7.md).

@@ -1,0 +1,1 @@
+See [GEO4](GEO4.md).
