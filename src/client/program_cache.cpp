@@ -8,7 +8,7 @@ static_assert(ProgramCache::kMaxProgramCount <= kMaxProgramId);
 
 Status CachedProgram::recompile(const CatalogCache& catalog) {
   if (source.get_operation_count() > 0) {
-    TESSDB_ASSIGN_OR_RETURN(program, compile_program(source.get_encoding(), catalog.get_catalog()));
+    TESSDB_ASSIGN_OR_RETURN(program, catalog.compile_program(source.get_encoding()));
     compiled = std::move(program);
     if (compiled->omits_computed_defaults) {
       auto completed = Decoder(source.get_encoding()).read<Program>();

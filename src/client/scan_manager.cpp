@@ -123,7 +123,7 @@ void ScanManager::fetch_catalog_and_open(const ScanPointer& scan) {
 Status ScanManager::compile_queries(Scan& scan) const {
   std::size_t total_size = 0;
   for (EncodedQuery& query : scan.queries) {
-    TESSDB_ASSIGN_OR_RETURN(program, compile_program(query.program, catalog_.get_catalog()));
+    TESSDB_ASSIGN_OR_RETURN(program, catalog_.compile_program(query.program));
     if (!program->is_scan) {
       return {ErrorCode::kInvalidArgument, "a query's program is not from Program::scan"};
     }

@@ -3,7 +3,6 @@
 A block copies 45 MB into an empty table, and later rolls back. Meanwhile an operator counts the
 rows of each table that `tessdb table list` prints. Control: 4.5 MB, which need no staged table.
 """
-# Known issue: expected to fail.
 
 import json
 import re
