@@ -71,7 +71,9 @@ def test_only_one_of_two_exclusive_definitions_succeeds(connection, connect, set
 def test_staged_rows_conflict_with_a_new_constraint(connection, connect, definition):
     connection.execute("CREATE TABLE other (id int PRIMARY KEY)")
     connection.execute("INSERT INTO other VALUES (1), (2)")
-    connection.execute("BEGIN; TRUNCATE account; INSERT INTO account VALUES (3)")
+    connection.execute("CREATE TABLE spare (id int)")
+    # The second TRUNCATE commits the insertion into the staged table.
+    connection.execute("BEGIN; TRUNCATE account; INSERT INTO account VALUES (3); TRUNCATE spare")
     connect().execute(definition)
     assert get_sqlstate(connection, "COMMIT") == "40001"
     assert connection.execute("SELECT count(*) FROM account").fetchone() == (2,)

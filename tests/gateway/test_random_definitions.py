@@ -40,14 +40,16 @@ def write_rows(connection, generator):
     insertion = (f"INSERT INTO line VALUES ({generator.randrange(6)}, {generator.randrange(3)}, "
                  f"{generator.randrange(4)}, {generator.randrange(-1, 6)})")
     try_statement(connection, generator.choice([
-        insertion, insertion, f"BEGIN; TRUNCATE line; {insertion}; COMMIT", "DELETE FROM line",
+        # The second TRUNCATE commits the insertion into the staged table.
+        f"BEGIN; TRUNCATE line; {insertion}; TRUNCATE spare; COMMIT",
+        insertion, insertion, "DELETE FROM line",
         "INSERT INTO plan VALUES (0), (1), (2) ON CONFLICT DO NOTHING", "TRUNCATE plan",
         f"DELETE FROM plan WHERE id = {generator.randrange(3)}"]))
 
 
 @pytest.mark.parametrize("seed", range(2))
 def test_confirmed_constraints_agree_with_the_rows(gateway, shared_cluster, seed):
-    gateway.run_psql("CREATE TABLE plan (id int PRIMARY KEY)",
+    gateway.run_psql("CREATE TABLE plan (id int PRIMARY KEY)", "CREATE TABLE spare (id int)",
                      "CREATE TABLE line (id int PRIMARY KEY, plan_id int, number int, credit int)")
 
     def toggle_constraint(connection, constraint):
