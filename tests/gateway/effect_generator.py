@@ -145,6 +145,17 @@ CREATE TRIGGER {name} BEFORE {" OR ".join(events).replace("UPDATE", "UPDATE" + c
     def make_write(self):
         return self.fill_template(WRITES)
 
+    def make_function(self, name):
+        """Return a function with a few writes of one row each, which may have a handler."""
+        templates = [sql.replace("@R", "") for sql in WRITES
+                     if "generate_series" not in sql and "), (" not in sql]
+        body = " ".join(f"{self.fill_template(templates)}; RAISE NOTICE '%', FOUND;"
+                        for _ in range(self.random.randint(1, 3)))
+        handler = self.random.choice(
+            ["", "EXCEPTION WHEN unique_violation OR raise_exception THEN RETURN tick(4, 0);"])
+        return (f"CREATE FUNCTION {name}() RETURNS int LANGUAGE plpgsql AS $$ "
+                f"BEGIN {body} RETURN 9; {handler} END $$")
+
     def make_copy_data(self):
         """Return records for the columns id, plan_id and amount."""
         first_id = self.random.randrange(12)

@@ -41,6 +41,11 @@ def test_random_writes_run_the_triggers_of_postgres(routines, seed):
             routines.define(triggers)
         for _ in range(25):
             compare_on_random_path(routines, generator, statements.make_write())
+        for number in range(6):
+            name = f"write{round_number}_{number}"
+            definition = statements.make_function(name)
+            routines.define(definition)
+            compare_on_random_path(routines, generator, f"SELECT {name}() /* {definition} */")
         for _ in range(3):
             routines.compare_copy("item (id, plan_id, amount)", statements.make_copy_data())
             routines.compare_statements(*READS)
