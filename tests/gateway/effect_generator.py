@@ -99,7 +99,7 @@ class EffectGenerator:
                  "F": lambda: self.make_call(row_value),
                  "C": lambda: self.fill_template(
                      ["@F > 1", "@F NOT IN (1, 2)", "@F BETWEEN 1 AND 3", "(n > 3 OR @F = 1)",
-                      "@F < 4 AND abs(n) <> 2"], depth, row_value),
+                      "@F < 4 AND abs(n) <> 2", "@F = ANY (ARRAY[@F, 2])"], depth, row_value),
                  "K": lambda: str(self.random.randrange(9)), "N": lambda: row_value,
                  "U": lambda: choose(["id", "code"]),
                  "L": lambda: choose(["", "LIMIT 1", "LIMIT 2 OFFSET 1", "LIMIT 0", "LIMIT 3"]),

@@ -144,3 +144,12 @@ def test_rows_of_a_query_with_a_function_are_those_at_the_bind(compare, compare_
     define_functions(compare)
     compare_replies("BEGIN", open_portal("SELECT double_id(id) FROM t ORDER BY id"),
                     "DELETE FROM t", fetch_rows(1), fetch_rows(), "COMMIT")
+
+
+@pytest.mark.xfail(strict=True, reason="the executor cannot suspend a query")
+@pytest.mark.parametrize("batches", [[fetch_rows(1)], ["INSERT INTO t VALUES (5)", fetch_rows()]],
+                         ids=["unfetched_rows", "rows_at_the_bind"])
+def test_named_portal_calls_a_writing_function_as_it_is_fetched(compare, compare_replies, batches):
+    define_functions(compare)
+    compare_replies("BEGIN", open_portal("SELECT remove_id(id) FROM t ORDER BY id"), *batches,
+                    "COMMIT", READ_ROWS)

@@ -1,5 +1,6 @@
 """A volatile call runs once for each row that reaches it, and never otherwise."""
 
+import psycopg
 import pytest
 
 SCHEMA = """
@@ -60,3 +61,9 @@ def test_each_use_of_a_volatile_value_sees_the_same_one(routines):
         "FROM (SELECT (SELECT random()) FROM wallet WHERE id IN (1, 2)) s (x)",
         *["SELECT count(*) FROM (SELECT id FROM wallet ORDER BY id "
           "OFFSET nextval('turn') % 2 * -5 + 5 LIMIT 1) s"] * 4)
+
+
+def test_a_join_does_not_see_the_writes_of_a_subquery(routines):
+    routines.define(SCHEMA)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="same statement"):
+        routines.gateway.execute("SELECT * FROM (SELECT pay(1)) s (id) JOIN payment USING (id)")

@@ -173,6 +173,15 @@ class PlanExecutor final : public RowFunctionRunner {
       return generate_rows(function, arguments, sink);
     }
     context_.task.yield_if_due();
+    run_subquery(function, arguments, sink);
+    // The rest of the statement must not see the writes of its calls.
+    if (function.is_volatile) {
+      context_.transaction.finish_query();
+    }
+  }
+
+ private:
+  void run_subquery(const RowFunction& function, RowView arguments, RowSink sink) {
     // A subquery must not see the writes of its statement.
     const auto suspension = context_.transaction.suspend_statement();
     context_.transaction.finish_query();
@@ -184,7 +193,6 @@ class PlanExecutor final : public RowFunctionRunner {
     }
   }
 
- private:
   // With `defers_rows`, `sink` may run further statements.
   void run_branch(const RowFunction::Branch& branch, RowView arguments, bool defers_rows,
                   RowSink sink) {

@@ -206,19 +206,19 @@ ValueView ExpressionEvaluator::evaluate_call(const SqlExpression& node, RowView 
 }
 
 ValueView ExpressionEvaluator::find_element(const SqlExpression& node) {
+  const ValueView value = evaluate_node(*node.operands[0]);
   const SqlExpression& array = *node.operands[1];
   const auto [entry, is_new] = element_sets_.try_emplace(&node);
   ElementSet& elements = entry->second;
   if (is_new || !array.is_constant()) {
-    const ValueView value = evaluate_node(array);
+    const ValueView array_value = evaluate_node(array);
     check_memory_growth();
-    elements = {.has_null = value.is_null()};
-    for (const Value& element : list_elements(value)) {
+    elements = {.has_null = array_value.is_null()};
+    for (const Value& element : list_elements(array_value)) {
       element.is_null() ? void(elements.has_null = true)
                         : void(elements.keys.insert(encode_element(element)));
     }
   }
-  const ValueView value = evaluate_node(*node.operands[0]);
   consume_steps(value.get_string_size());
   if (!value.is_null() && elements.keys.contains(encode_element(value))) {
     return true;

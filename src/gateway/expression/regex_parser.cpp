@@ -13,7 +13,7 @@ namespace tessdb::gateway {
 namespace {
 
 constexpr char32_t kMaxCodePoint = 0x7FFFFFFE;
-constexpr std::size_t kMaxRepetitionCount = 255;
+constexpr std::size_t kMaxQuantifierCount = 255;
 constexpr std::size_t kMaxGroupDepth = 200;
 
 // Adds the members of a class such as [:alpha:], or all other characters.
@@ -171,8 +171,8 @@ class RegexParser {
       if (has_preference) {
         node.max_count = read_number(10, 1, SIZE_MAX).value_or(RegexNode::kUnbounded);
       }
-      if (!consume_text(U"}") || node.min_count > std::min(node.max_count, kMaxRepetitionCount) ||
-          (node.max_count > kMaxRepetitionCount && node.max_count != RegexNode::kUnbounded)) {
+      if (!consume_text(U"}") || node.min_count > std::min(node.max_count, kMaxQuantifierCount) ||
+          (node.max_count > kMaxQuantifierCount && node.max_count != RegexNode::kUnbounded)) {
         throw_invalid_regex("invalid repetition count(s)");
       }
     } else {
