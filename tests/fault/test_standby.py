@@ -224,6 +224,38 @@ def test_standby_follows_through_replaced_disks_a_resize_and_a_recovery(sites):
     primary.wait_for_status(lambda status: status["role"] == "fenced", "the fence")
 
 
+def test_drain_keeps_the_last_replica_of_a_group_of_the_standby(sites):
+    primary, standby = sites
+    standby.run_command("drain", "--node", 2)
+    standby.wait_for_exit(2)
+    standby.erase_disks(2)
+    refusal = standby.run_command("drain", "--node", 1, "--timeout", 1, check=False)
+    assert refusal.returncode != 0 and "last replica" in refusal.stderr
+    standby.start_nodes(2)
+    standby.run_command("drain", "--node", 1)
+    standby.wait_for_exit(1)
+    standby.erase_disks(1)
+    primary.pause_and_kill_nodes(*primary.process_ids)
+    promote_standby(standby)
+    verify_database(standby)
+
+
+def test_nodes_of_the_standby_restart_with_other_worker_counts(sites):
+    primary, standby = sites
+    for node_id in (1, 2):
+        standby.kill_nodes(node_id)
+        standby.worker_counts[node_id] = 1
+        standby.write_config()
+        standby.start_nodes(node_id)
+        run_workload(primary, 300, 0.3)
+        wait_until_following(standby)
+    switch_over(standby)
+    assert [node["metrics"].get("standby_copies_total", 0)
+            for node in standby.get_status("--metrics")["nodes"]] == [0, 0]
+    run_workload(standby, 300, 0.3)
+    verify_database(standby)
+
+
 def test_both_sites_can_be_resized(start_cluster):
     settings = SETTINGS | STABLE_VIEW_SETTINGS
     primary, standby = (start_cluster(node_count=2, spare_node_count=2, settings=settings)

@@ -5,6 +5,7 @@
 #include "cluster/membership/recovery_planner.h"
 #include "cluster/node/recovery_estimate.h"
 #include "cluster/placement/reconfiguration.h"
+#include "cluster/standby/site_service.h"
 
 namespace tessdb {
 namespace {
@@ -17,6 +18,7 @@ class OperationBase : public AdminOperation {
         settings_(environment.context.config.membership),
         membership_(environment.membership),
         durability_(environment.durability),
+        site_(environment.site),
         command_(std::get<Command>(request.command)),
         timeout_(std::clamp(request.timeout.value_or(settings_.command_timeout), Duration{},
                             settings_.command_timeout)),
@@ -73,6 +75,7 @@ class OperationBase : public AdminOperation {
   const MembershipSettings& settings_;
   MembershipService& membership_;
   ControlDurability* durability_;
+  SiteService& site_;
   Command command_;
   Duration timeout_;
   TimePoint start_time_;
@@ -308,6 +311,9 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
   Result<bool> confirm_complete_peer(TimePoint now) {
     const std::optional<View>& view = membership_.get_view();
     const NodeId node = context_.self.node;
+    if (StandbyProcess* standby = site_.find_standby_process()) {
+      return confirm_standby_peer(*standby, now);
+    }
     if (membership_.is_ready()) {
       if (!view || !view->topology.is_member(node) || view->get_group(node).is_vacant()) {
         return true;
@@ -328,6 +334,25 @@ class Operation<DrainCommand> final : public OperationBase<DrainCommand> {
     }
     probe_periodically(now);
     return has_timed_out(now) ? Result<bool>(make_timeout_error()) : false;
+  }
+
+  // A peer that drains at the same time confirms nothing, so at most one of them exits.
+  Result<bool> confirm_standby_peer(StandbyProcess& standby, TimePoint now) {
+    if (!standby.may_hold_protected_rows()) {
+      return true;
+    }
+    membership_.get_admin_requests().is_draining = true;
+    if (standby.has_complete_peer_since(start_time_)) {
+      return true;
+    }
+    if (has_timed_out(now)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "node {} may be the last replica of its group: no peer restored the "
+                        "protected epoch within {}",
+                        context_.self.node, describe_timeout());
+    }
+    standby.query_peers(now);
+    return false;
   }
 
   // Returns true if the arbitrator must be a witness once this node has left.

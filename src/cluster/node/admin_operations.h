@@ -6,11 +6,14 @@
 
 namespace tessdb {
 
+class SiteService;
+
 // The parts of the control thread on which administrative commands act. They outlive the commands.
 struct AdminEnvironment {
   const ActorContext& context;
   MembershipService& membership;
   ControlDurability* durability;  // nullptr on the arbitrator.
+  SiteService& site;
 };
 
 // The execution of one administrative command.

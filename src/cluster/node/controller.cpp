@@ -199,7 +199,7 @@ void Controller::start_command(const Message& message, const AdminRequest& reque
   }
   commands_.push_back(
       {message.sender, request.request_id,
-       create_admin_operation({context_, membership_, durability_.get()}, request, now)});
+       create_admin_operation({context_, membership_, durability_.get(), site_}, request, now)});
   spdlog::info("{} requested by {}", commands_.back().operation->get_description(),
                message.sender.is_client() ? fmt::format("user \"{}\"", message.user) : "a signal");
   context_.metrics.get_counter("admin_commands_total", "Administrative commands started").add();

@@ -97,10 +97,13 @@ Result<SiteReplies> query_future_standby(const SiteProcedure& procedure) {
 }
 
 // A configuration file does not describe the retired nodes, as the view of a former primary does.
+// A node takes a new worker count without a new pairing.
 bool have_equal_processes(const Topology& first, const Topology& second) {
   return first.list_processes() == second.list_processes() &&
          std::ranges::all_of(first.list_processes(), [&](NodeId node) {
-           return first.nodes[node.value] == second.nodes[node.value];
+           NodePlacement placement = first.nodes[node.value];
+           placement.description.worker_count = second.nodes[node.value].description.worker_count;
+           return placement == second.nodes[node.value];
          });
 }
 

@@ -93,14 +93,19 @@ Result<View> plan_promotion(const SiteReplies& replies, PromotionKind kind) {
   TESSDB_RETURN_IF_ERROR(check_common_history(standby->primary_view, epoch));
   // A view admits the next process of an arbitrator that is not running.
   std::vector<Member> processes{{kArbitratorId, {1}}};
+  StandbyDescription description = *standby;
   for (const SiteReply* voter : voters) {
-    if (voter->process.node == kArbitratorId) {
+    const NodeId node = voter->process.node;
+    if (node == kArbitratorId) {
       processes.front() = voter->process;
     } else if (voter->restorable.contains(epoch)) {
       processes.push_back(voter->process);
+      // Only a node's own description has the worker count of its last start.
+      description.topology.nodes[node.value].description.worker_count =
+          voter->standby.value().topology.get_worker_count(node);
     }
   }
-  View view = make_promoted_view(*standby, epoch, processes, kind == PromotionKind::kSwitchover);
+  View view = make_promoted_view(description, epoch, processes, kind == PromotionKind::kSwitchover);
   if (is_arbitrator_witness(view) && voters.front()->process.node != kArbitratorId) {
     return make_error(ErrorCode::kUnavailable,
                       "each group of the standby has a node that does not restore epoch {}, so "

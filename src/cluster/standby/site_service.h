@@ -26,6 +26,7 @@ class SiteService {
   [[nodiscard]] Readiness get_readiness() const;
   // Returns nullptr unless this is a standby process.
   [[nodiscard]] const StandbyDescription* find_standby() const;
+  StandbyProcess* find_standby_process() { return find_standby() != nullptr ? &standby_ : nullptr; }
   [[nodiscard]] bool is_serving() const {
     return membership_.is_serving() && primary_.get_refusal().empty();
   }

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kFollowerPauseDelay = 10s;
 // The log actor removes obsolete files and probes its disk when it writes a watermark.
 constexpr Duration kStandbyWatermarkInterval = 500ms;
+constexpr Duration kPeerQueryInterval = 250ms;
 
 }  // namespace
 
@@ -18,8 +19,19 @@ StandbyProcess::StandbyProcess(const ActorContext& context, ControlDurability* d
       durability_(durability),
       state_(std::move(files)),
       saved_vote_(state_.vote.value_or(StandbyVote{})),
-      unapplied_description_(state_.description),
-      follower_reports_(durability != nullptr ? context.get_worker_count() : 0) {}
+      follower_reports_(durability != nullptr ? context.get_worker_count() : 0) {
+  adopt_own_worker_count();
+  unapplied_description_ = state_.description;
+}
+
+// No other process of a standby addresses this node's workers, and a promotion asks each node.
+void StandbyProcess::adopt_own_worker_count() {
+  if (durability_ != nullptr && state_.description &&
+      state_.description->topology.has_process(context_.self.node)) {
+    state_.description->topology.nodes[context_.self.node.value].description.worker_count =
+        context_.get_worker_count();
+  }
+}
 
 template <typename M>
 void StandbyProcess::send_to_workers(const M& message) {
@@ -53,6 +65,9 @@ bool StandbyProcess::handle_message(const Message& message, TimePoint now) {
                                                }) ||
          dispatch_message<StandbyReport>(message, handle_report) ||
          dispatch_message<StandbyPingReply>(message, handle_ping_reply) ||
+         (!message.sender.is_client() &&
+          dispatch_message<NodeStatus>(
+              message, [&](const NodeStatus& status) { handle_peer_status(status); })) ||
          dispatch_message<FollowerReport>(message, handle_follower_report) ||
          dispatch_message<StandbyFilesSaved>(
              message, [&](const StandbyFilesSaved& saved) { handle_saved(saved.status, now); });
@@ -76,6 +91,7 @@ void StandbyProcess::handle_announcement(NodeId sender, StandbyAnnouncement& ann
              description->topology.has_process(context_.self.node)) {
     spdlog::info("joining the standby of cluster {:016x}", description->primary_view.cluster_id);
     state_.description = std::move(description);
+    adopt_own_worker_count();
     is_description_changed_ = true;
   }
   if (!state_.description) {
@@ -100,6 +116,30 @@ void StandbyProcess::handle_announcement(NodeId sender, StandbyAnnouncement& ann
         announcement.watermark > vote.watermark || announcement.released_term > vote.released_term;
     vote.watermark = std::max(vote.watermark, announcement.watermark);
     vote.released_term = std::max(vote.released_term, announcement.released_term);
+  }
+}
+
+bool StandbyProcess::may_hold_protected_rows() const {
+  const Topology& topology = state_.description.value().topology;
+  return durability_ != nullptr && state_.vote && state_.vote->watermark != Epoch{} &&
+         !topology.list_partitions(topology.get_group(context_.self.node)).empty();
+}
+
+void StandbyProcess::query_peers(TimePoint now) {
+  if (now >= peer_query_.time + kPeerQueryInterval) {
+    peer_query_ = {peer_query_.request_id + 1, now, protected_epoch_};
+    for (const NodeId peer : state_.description.value().topology.list_peers(context_.self.node)) {
+      context_.transport.send(get_control_endpoint(peer), StatusRequest{peer_query_.request_id});
+    }
+  }
+}
+
+void StandbyProcess::handle_peer_status(const NodeStatus& status) {
+  if (status.request_id == peer_query_.request_id && status.view &&
+      status.view->site.role == SiteRole::kStandby && status.state == NodeState::kLive &&
+      status.has_complete_disk && !status.is_draining &&
+      status.protected_epoch >= peer_query_.protected_epoch) {
+    complete_peer_time_ = peer_query_.time;
   }
 }
 
@@ -215,14 +255,6 @@ void StandbyProcess::handle_saved(const Status& status, TimePoint now) {
 void StandbyProcess::apply_description() {
   const StandbyDescription description = *std::exchange(unapplied_description_, {});
   const NodeId self = context_.self.node;
-  if (durability_ != nullptr &&
-      description.topology.get_worker_count(self) != context_.get_worker_count()) {
-    context_.process.request_exit(
-        make_error(ErrorCode::kFailedPrecondition,
-                   "worker_count is {}; expected {}, as at `tessdb standby create`",
-                   context_.get_worker_count(), description.topology.get_worker_count(self)));
-    return;
-  }
   context_.learn_addresses(description.topology);
   if (std::ranges::count(list_supervisors(description.topology), self) > 0) {
     connect_to_primary(context_.transport, description);

@@ -37,12 +37,24 @@ class StandbyProcess {
   [[nodiscard]] ObserverPingReply answer_observer(const ObserverPing& ping) const;
   [[nodiscard]] Readiness get_readiness() const;
 
+  // For a drain. Precondition: the process has a description.
+  [[nodiscard]] bool may_hold_protected_rows() const;
+  // Asks the other nodes of the group for their status, unless it has just done so.
+  void query_peers(TimePoint now);
+  // Returns true if a peer that does not drain has answered a query from `time` on, and restores
+  // the epoch that was protected at that query.
+  [[nodiscard]] bool has_complete_peer_since(TimePoint time) const {
+    return complete_peer_time_ >= time;
+  }
+
  private:
   [[nodiscard]] bool has_complete_disk() const;
   [[nodiscard]] bool has_unsaved_changes() const {
     return is_description_changed_ || is_vote_changed_ || reset_.has_value();
   }
   void handle_announcement(NodeId sender, StandbyAnnouncement& announcement, TimePoint now);
+  void handle_peer_status(const NodeStatus& status);
+  void adopt_own_worker_count();
   void adopt_primary_view(View view);
   void withdraw_obsolete_promise();
   void handle_saved(const Status& status, TimePoint now);
@@ -82,6 +94,13 @@ class StandbyProcess {
   ProtectionUpdate worker_update_;
   TimePoint next_watermark_time_ = kNever;
   std::vector<FollowerReport> follower_reports_;
+  struct PeerQuery {
+    std::uint64_t request_id = 0;
+    TimePoint time = TimePoint::min();
+    Epoch protected_epoch;
+  };
+  PeerQuery peer_query_;  // The last one.
+  TimePoint complete_peer_time_ = TimePoint::min();
   std::string link_error_;  // The last one of a connection to the primary, until a reply arrives.
 };
 

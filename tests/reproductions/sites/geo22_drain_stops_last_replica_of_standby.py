@@ -3,7 +3,6 @@
 Node 2 of the standby has lost its disk. The operator replaces the host of node 1, relying on the
 refusal of `drain`, and the primary's site is lost. --control lets node 2 keep running.
 """
-# Known issue: expected to fail.
 
 from harness.sites import promote_standby
 from reproductions.common import run_reproduction

@@ -3,7 +3,6 @@
 The operator changes the file, restarts the node and runs `standby create`, as the manual says for a
 resize of a standby. --control restarts the node with its earlier worker_count.
 """
-# Known issue: expected to fail.
 
 import signal
 import time
