@@ -46,7 +46,7 @@ struct ClientOptions {
   Duration link_timeout = std::chrono::milliseconds(400);
   // After no reachable node has served for this long, calls fail with kUnavailable. Writes that may
   // have executed and waits for durability end a second later, and only if a node reports that it
-  // does not serve.
+  // does not serve, or the arbitrator that it has no quorum.
   Duration unavailable_timeout = std::chrono::milliseconds(250);
 };
 

@@ -16,6 +16,8 @@ constexpr Duration kFailureRetryDelay = 50ms;
 constexpr Duration kRejectionRetryDelay = 1s;
 // A node needs about a second to notice a split, and every call must end within 3 s of it.
 constexpr Duration kCutOffDelay = 1s;
+// Longer than a failover, so that the arbitrator is not asked by every client in each of them.
+constexpr Duration kArbitratorQueryDelay = 500ms;
 constexpr Duration kMaxPollLateness = 100ms;
 constexpr Duration kMaxTakeoverDelay = 2s;
 constexpr Duration kMaxSiteChangeDelay = 5s;
@@ -173,13 +175,14 @@ void ViewTracker::handle_notification(NodeId sender, const EpochNotification& no
              .serves_earlier_generation =
                  notification.is_serving && view_ && !view_->declaration_views.empty() &&
                  notification.announced.generation < view_->get_generation(),
+             .lacks_quorum = notification.lacks_quorum,
              .event_time = context_.now};
   if (source->serves_earlier_generation && !had_earlier_generation) {
     subscribe(*source);
   }
   if (notification.is_serving) {
     context_.observe_epoch(notification.announced);
-    unavailable_time_ = cut_off_time_ = kNever;
+    outage_start_time_ = unavailable_time_ = cut_off_time_ = kNever;
     if (view_ && !std::exchange(seed_nodes_, {}).empty()) {
       update_sources();
     }
@@ -195,6 +198,7 @@ void ViewTracker::handle_link_failure(NodeId node, LinkFailure failure, std::str
   }
   const bool is_rejected = failure == LinkFailure::kRejected;
   *source = {.node = node,
+             .has_stopped = failure == LinkFailure::kRefused,
              .retry_time = context_.now + (is_rejected ? kRejectionRetryDelay : kFailureRetryDelay),
              .failure = make_link_error(failure, std::string(reason))};
   next_poll_time_ = context_.now;
@@ -343,11 +347,19 @@ bool ViewTracker::have_all_sources_failed() const {
   return std::ranges::none_of(sources_, &Status::is_ok, &Source::failure);
 }
 
+// Nodes whose hosts refuse connections are not cut off, and their restart settles open writes.
+bool ViewTracker::is_on_losing_side() const {
+  return std::ranges::count(sources_, State::kNotServing, &Source::state) > 0 ||
+         (arbitrator_ && arbitrator_->is_subscribed() && arbitrator_->lacks_quorum &&
+          !std::ranges::all_of(sources_, &Source::has_stopped));
+}
+
 void ViewTracker::update_arbitrator_subscription() {
   if (!arbitrator_) {
     return;
   }
-  if (!have_all_sources_failed() && !is_unavailable()) {
+  if (!have_all_sources_failed() && !is_unavailable() &&
+      context_.now - kArbitratorQueryDelay < outage_start_time_) {
     disconnect(*arbitrator_);
   } else if (arbitrator_->state == State::kDisconnected &&
              context_.now >= arbitrator_->retry_time) {
@@ -360,9 +372,10 @@ void ViewTracker::update_availability() {
   if (!list_serving_nodes().empty()) {
     return;
   }
+  outage_start_time_ = std::min(outage_start_time_, context_.now);
   const TimePoint time =
       std::max(context_.now + context_.options.unavailable_timeout, site_change_deadline_);
-  const bool is_refused = std::ranges::count(sources_, State::kNotServing, &Source::state) > 0;
+  const bool is_refused = is_on_losing_side();
   cut_off_time_ = is_refused ? std::min(cut_off_time_, time + kCutOffDelay) : kNever;
   const bool awaits_first_view = !view_ && arbitrator_ && arbitrator_->awaits_reply &&
                                  arbitrator_->failure.is_ok() &&

@@ -44,7 +44,7 @@ class ViewTracker {
   [[nodiscard]] std::vector<NodeId> list_serving_nodes() const;
   // Returns true if no reachable node has served for ClientOptions::unavailable_timeout.
   [[nodiscard]] bool is_unavailable() const { return context_.now >= unavailable_time_; }
-  // Returns true if, in addition, a node has been reporting for a further second that it does not
+  // Returns true if, in addition, a process has been reporting for a further second that it cannot
   // serve, as on the losing side of a split. Then no call waits any longer.
   [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] Status describe_unavailability() const;
@@ -63,8 +63,10 @@ class ViewTracker {
     // The node serves in a generation before that of a view with a declaration. It is outdated, or
     // an opposite declaration has discarded that view.
     bool serves_earlier_generation = false;
-    TimePoint event_time{};    // Of the oldest unanswered request, or else of the last reply.
-    TimePoint request_time{};  // Of the last request.
+    bool lacks_quorum = false;  // By the last notification of the arbitrator.
+    bool has_stopped = false;   // Its host refused the last connection.
+    TimePoint event_time{};     // Of the oldest unanswered request, or else of the last reply.
+    TimePoint request_time{};   // Of the last request.
     TimePoint retry_time = TimePoint::min();
     Status failure{};  // The last link failure, unless the node has answered since.
   };
@@ -82,6 +84,7 @@ class ViewTracker {
   void add_subscriptions();
   void remove_surplus_subscriptions();
   [[nodiscard]] bool have_all_sources_failed() const;
+  [[nodiscard]] bool is_on_losing_side() const;
   void update_arbitrator_subscription();
   void update_availability();
 
@@ -99,6 +102,7 @@ class ViewTracker {
   bool needs_verification_ = false;
   TimePoint next_poll_time_ = TimePoint::min();
   TimePoint confirmation_time_ = TimePoint::min();  // Of the last request that was answered.
+  TimePoint outage_start_time_ = kNever;            // Since when no reachable node has served.
   TimePoint unavailable_time_ = kNever;
   TimePoint cut_off_time_ = kNever;
   TimePoint last_poll_time_;

@@ -103,7 +103,8 @@ struct EpochNotification {
   // request.
   std::optional<std::int64_t> cluster_microseconds{};
   Duration request_send_time{};
-  Epoch protected_epoch{};  // By the standby of the last view.
+  Epoch protected_epoch{};    // By the standby of the last view.
+  bool lacks_quorum = false;  // Set only by an arbitrator, which never serves.
 };
 
 // To the arbitrator. Creates the cluster ID and the first view. Fails with kUnavailable, which is

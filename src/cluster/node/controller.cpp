@@ -124,6 +124,8 @@ TimePoint Controller::poll(TimePoint now) {
     epochs = {site_.is_serving(), durability_->get_epochs().announced,
               durability_->get_epochs().durable};
     epochs.protected_epoch = site_.get_protected_epoch();
+  } else {
+    epochs.lacks_quorum = membership_.get_view() && !membership_.has_quorum(now);
   }
   deadline = std::min(deadline, site_.poll_log_reads(now));
   subscriptions_.publish_state(membership_.get_routing_view(), epochs, now);

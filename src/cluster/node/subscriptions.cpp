@@ -29,7 +29,8 @@ void Subscriptions::add_subscriber(Endpoint client, const SubscribeRequest& requ
 void Subscriptions::publish_state(const std::optional<View>& view, const EpochNotification& epochs,
                                   TimePoint now) {
   const bool has_new_view = view && view->number != view_number_;
-  const bool concerns_all = has_new_view || epochs.is_serving != epochs_.is_serving;
+  const bool concerns_all = has_new_view || epochs.is_serving != epochs_.is_serving ||
+                            epochs.lacks_quorum != epochs_.lacks_quorum;
   if (!concerns_all && epochs.announced == epochs_.announced && epochs.durable == epochs_.durable &&
       epochs.protected_epoch == epochs_.protected_epoch) {
     return;

@@ -3,7 +3,6 @@
 The third failure domain, which has the arbitrator and a client, is cut off from both racks while
 that client writes. Control: its side has node 2 too. Requires root.
 """
-# Known issue: expected to fail.
 
 import subprocess
 import time

@@ -27,6 +27,18 @@ TEST_P(ScenarioTest, Case01LosingSideServes) {
   }
 }
 
+TEST_P(ScenarioTest, OpenWriteEndsOnASideThatHasOnlyTheArbitrator) {
+  start_cluster();
+  commit_write();
+  get_network().partition_hosts({kArbitratorId, clients_[0]}, first_side_ + second_side_);
+  Call write = start_write(0);
+  run_for(3s);
+  EXPECT_EQ(write.completion, Completion::kUnknown);
+  get_network().heal_partitions();
+  run_for(3s);
+  commit_write();
+}
+
 TEST_P(ScenarioTest, Case03ArbitratorRestart) {
   start_cluster();
   const Nodes second_hosts = second_side_ + Nodes{clients_[1]};
