@@ -67,21 +67,37 @@ void RoutineRunner::check_program_access(const SingleProgram& program) const {
   }
 }
 
-// Only an admin defines functions, so a definer may access every table. That needs an explicit
-// grant.
+// As in PostgreSQL, an AFTER trigger of a cascade has the rights of the statement that has caused
+// the cascade. SECURITY DEFINER needs an explicit grant.
+RoutineRunner::Rights RoutineRunner::choose_rights(const Routine& routine,
+                                                   RowView arguments) const {
+  constexpr std::size_t kTimingIndex = 4;  // Of TG_WHEN.
+  if (rights_ == Rights::kDefiner ||
+      (routine.is_security_definer && (routine.is_trigger || is_granted(routine, grants_)))) {
+    return Rights::kDefiner;
+  }
+  if (routine.is_internal) {
+    return Rights::kConstraint;
+  }
+  return rights_ == Rights::kSession ||
+                 (routine.is_trigger && arguments[kTimingIndex] == ValueView("AFTER"))
+             ? Rights::kSession
+             : Rights::kDefiner;
+}
+
 void RoutineRunner::call_routine(const RoutinePointer& routine, RowView arguments,
                                  const ExecutionContext& context, RowSink sink) {
   check_call(*routine);
-  if (!needs_grants() ||
-      !(routine->is_internal ||
-        (routine->is_security_definer && (routine->is_trigger || is_granted(*routine, grants_))))) {
+  const Rights caller_rights = rights_;
+  const Rights rights = role_ < Role::kWrite ? choose_rights(*routine, arguments) : rights_;
+  if (rights == caller_rights) {
     return run_routine(routine, arguments, context, sink);
   }
-  has_definer_rights_ = true;
-  const absl::Cleanup end_rights = [this] { has_definer_rights_ = false; };
+  rights_ = rights;
+  const absl::Cleanup end_rights = [&] { rights_ = caller_rights; };
   run_routine(routine, arguments, context, [&](RowView row) {
-    has_definer_rights_ = false;  // The caller's statement continues.
-    const absl::Cleanup resume_rights = [this] { has_definer_rights_ = true; };
+    rights_ = caller_rights;  // The caller's statement continues.
+    const absl::Cleanup resume_rights = [&] { rights_ = rights; };
     sink(row);
   });
 }

@@ -45,7 +45,13 @@ class RoutineRunner final : public RoutineCaller {
   void check_limits(SessionTask& task);
 
  private:
-  [[nodiscard]] bool needs_grants() const { return role_ < Role::kWrite && !has_definer_rights_; }
+  // Only an admin defines functions and constraints, so the last two may access every table.
+  enum class Rights : std::uint8_t { kSession, kConstraint, kDefiner };
+
+  [[nodiscard]] bool needs_grants() const {
+    return role_ < Role::kWrite && rights_ == Rights::kSession;
+  }
+  [[nodiscard]] Rights choose_rights(const Routine& routine, RowView arguments) const;
   void check_grant(const Grant& required) const;
   void run_routine(const RoutinePointer& routine, RowView arguments,
                    const ExecutionContext& context, RowSink sink);
@@ -53,7 +59,7 @@ class RoutineRunner final : public RoutineCaller {
   Role role_;
   const Grants& grants_;
   absl::FunctionRef<void()> check_writable_;
-  bool has_definer_rights_ = false;
+  Rights rights_ = Rights::kSession;
   TimePoint deadline_ = kNever;
   std::vector<RoutineNotice> notices_;
   std::size_t notice_bytes_ = 0;

@@ -5,7 +5,6 @@ An ordinary trigger of `top_up` credits `account` and reports its PIN. The user 
 `account`, so its DELETE of a top-up fails with 42501. Its DELETE of the parent row cascades, and
 the trigger then runs with all privileges. Control: the direct DELETE.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user
 from reproductions.common import run_reproduction, start_cluster
