@@ -60,10 +60,15 @@ void SequenceAllocator::start_reservation(Sequence& sequence) {
     }
     return;
   }
-  if (std::exchange(sequence.id, *id) != *id) {
+  const ReservationVersion version = client_.views.get_view().value().active_version >= kVersion6
+                                         ? ReservationVersion::kProtocol6
+                                         : ReservationVersion::kProtocol5;
+  if (sequence.id != *id || sequence.version != version) {
+    sequence.id = *id;
+    sequence.version = version;
     sequence.margin = get_sequence_margin(catalog, sequence.table, sequence.column);
     sequence.reservation =
-        build_sequence_reservation(sequence.table, sequence.column, sequence.margin);
+        build_sequence_reservation(sequence.table, sequence.column, sequence.margin, version);
     sequence.durable_value = {};
   }
   sequence.reserving.swap(sequence.waiting);
@@ -88,6 +93,10 @@ void SequenceAllocator::handle_reservation(Sequence& sequence, std::uint32_t gen
   }
   const std::int64_t last_value = result[0].get_value(0).get_int64();
   const ValueView durable_value = result[0].get_value(1);
+  // The sequence has been lowered, so its values below that one are reserved anew.
+  if (!sequence.durable_value.is_null() && sequence.durable_value.get_int64() >= last_value) {
+    sequence.durable_value = {};
+  }
   const std::int64_t lead =
       durable_value.is_null() ? INT64_MAX : last_value - durable_value.get_int64();
   if (lead > sequence.margin) {

@@ -6,6 +6,7 @@
 
 #include "common/ids.h"
 #include "common/time.h"
+#include "engine/program/sequences.h"
 #include "tessdb/async_client.h"
 
 namespace tessdb {
@@ -43,6 +44,7 @@ class SequenceAllocator {
     std::int64_t margin = 0;
     PreparedTransaction reservation{};
     Value durable_value{};  // Null, or a value whose reservation is durable.
+    ReservationVersion version = ReservationVersion::kProtocol5;  // Of `reservation`.
     bool is_watching_epoch = false;
     // Of the running reservation, and of the next. One that has failed has no callback.
     std::vector<Allocation> reserving{};

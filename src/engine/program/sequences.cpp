@@ -7,6 +7,16 @@ namespace {
 
 Expression get_last_value() { return coalesce(column(kSequenceValueColumn), 0); }
 
+// A promotion or a declaration adds this many generations.
+constexpr std::int64_t kGenerationLeap = 100;
+
+// Each leap may have lost the skip of the one before it, and the last one that of a recovery too.
+Expression count_skipped_margins(const Expression& generation_count) {
+  return if_else(generation_count >= kGenerationLeap,
+                 (generation_count + (kGenerationLeap - 1)) / kGenerationLeap + 1,
+                 if_else(generation_count > 0, 1, 0));
+}
+
 OperationBuilder add_sequence_update(Program& program, const std::string& table,
                                      const std::string& column, Expression last_value) {
   return program.upsert(table + std::string(kSequencesSuffix), {column})
@@ -45,16 +55,20 @@ std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
 }
 
 Program build_sequence_reservation(const std::string& table, const std::string& column,
-                                   std::int64_t margin) {
+                                   std::int64_t margin, ReservationVersion version) {
   const Expression count = parameter(0);
   const Expression generation = parameter(1);
   const Expression stored_generation = tessdb::column(kSequenceGenerationColumn);
   // A row of a later generation may belong to another table of the same name.
-  const Expression durable_value =
-      if_else(stored_generation <= generation, parameter(2), std::nullopt);
+  Expression is_durable = stored_generation <= generation;
+  Expression skip = if_else(stored_generation < generation, margin, 0);
+  if (version == ReservationVersion::kProtocol6) {
+    is_durable = is_durable && parameter(2) <= get_last_value();
+    skip = count_skipped_margins(generation - stored_generation) * margin;
+  }
+  const Expression durable_value = if_else(is_durable, parameter(2), std::nullopt);
   Program program;
-  add_sequence_update(program, table, column,
-                      get_last_value() + if_else(stored_generation < generation, margin, 0) + count)
+  add_sequence_update(program, table, column, get_last_value() + skip + count)
       .set(std::string(kSequenceGenerationColumn), maximum(stored_generation, generation))
       .set(std::string(kSequenceDurableValueColumn),
            maximum(tessdb::column(kSequenceDurableValueColumn), durable_value));
@@ -64,6 +78,15 @@ Program build_sequence_reservation(const std::string& table, const std::string& 
 Program build_sequence_advance(const std::string& table, const std::string& column) {
   Program program;
   add_sequence_update(program, table, column, maximum(get_last_value(), parameter(0)));
+  return program;
+}
+
+Program build_sequence_assignment(const std::string& table, const std::string& column) {
+  Program program;
+  add_sequence_update(program, table, column, parameter(0))
+      .set(std::string(kSequenceDurableValueColumn),
+           if_else(parameter(0) < get_last_value(), std::nullopt,
+                   tessdb::column(kSequenceDurableValueColumn)));
   return program;
 }
 

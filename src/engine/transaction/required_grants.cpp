@@ -62,9 +62,13 @@ bool is_sequence_reservation(const Program& program, ByteView encoded_program) {
   const ValueView column = operation.key.values.front().get_nodes().front().value.get_view();
   return column.get_type() == ValueType::kText &&
          std::ranges::any_of(kSequenceMargins, [&](std::int64_t margin) {
-           return encoded_program == encode_to_string(build_sequence_reservation(
-                                         get_sequence_owner(operation.table),
-                                         std::string(column.get_string()), margin));
+           const auto is_match = [&](ReservationVersion version) {
+             return encoded_program == encode_to_string(build_sequence_reservation(
+                                           get_sequence_owner(operation.table),
+                                           std::string(column.get_string()), margin, version));
+           };
+           return is_match(ReservationVersion::kProtocol6) ||
+                  is_match(ReservationVersion::kProtocol5);
          });
 }
 

@@ -2,7 +2,6 @@
 
 --control has no switchover before.
 """
-# Known issue: expected to fail.
 
 from harness.sites import promote_standby, switch_over
 from reproductions.common import run_reproduction
