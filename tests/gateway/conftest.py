@@ -19,7 +19,8 @@ def shared_gateway(shared_cluster):
 @pytest.fixture
 def gateway(shared_gateway):
     if names := [line.split("|")[1] for line in shared_gateway.run_psql(r"\dt").splitlines()]:
-        shared_gateway.run_psql("DROP TABLE IF EXISTS " + ", ".join(f'"{name}"' for name in names))
+        quoted_names = ", ".join(f'"{name}"' for name in names)
+        shared_gateway.run_psql(f"DROP TABLE IF EXISTS {quoted_names} CASCADE")
     return shared_gateway
 
 

@@ -3,10 +3,11 @@
 import re
 
 import psycopg
+from psycopg.sql import SQL, Identifier
 
 from gateway.comparison import describe_result
 
-DEFINITION = re.compile(r"CREATE (?:OR REPLACE )?(FUNCTION|PROCEDURE|TYPE|VIEW) (\w+)")
+DEFINITION = re.compile(r"CREATE (?:OR REPLACE )?(FUNCTION|PROCEDURE|TYPE|DOMAIN|VIEW) (\w+)")
 TABLE_OPTIONS = re.compile(r"\s*WITH \((?:partition_key|reference|expiry_column)[^)]*\)")
 Field = psycopg.pq.DiagnosticField
 
@@ -38,6 +39,10 @@ class RoutineComparison:
 
     def drop_objects(self):
         self.gateway.execute("ROLLBACK")
+        if names := [Identifier(name) for name, in self.gateway.execute(
+                "SELECT relname FROM pg_class WHERE relkind IN ('r', 'S')")]:
+            self.gateway.execute(
+                SQL("DROP TABLE IF EXISTS {} CASCADE").format(SQL(", ").join(names)))
         for kind, name in reversed(self.objects):
             try:
                 self.gateway.execute(f"DROP {kind} IF EXISTS {name} CASCADE")

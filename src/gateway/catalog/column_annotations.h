@@ -4,6 +4,7 @@
 // "sql_NAME:VALUE". The cluster does not validate them.
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include "engine/program/codecs.h"
@@ -29,6 +30,14 @@ inline std::vector<std::string> list_annotations(const ColumnSchema& column,
     }
   }
   return values;
+}
+
+inline void remove_annotations(ColumnSchema& column, std::string_view name) {
+  std::vector<std::string> lines = absl::StrSplit(column.annotation, '\n');
+  std::erase_if(lines, [prefix = "sql_" + std::string(name) + ":"](const std::string& line) {
+    return line.starts_with(prefix);
+  });
+  column.annotation = absl::StrJoin(lines, "\n");
 }
 
 template <typename T>
@@ -72,7 +81,13 @@ struct SequenceOptions {
   static constexpr bool kIsExtensible = true;
   std::int64_t start = 1;
   std::int64_t increment = 1;
+  std::int64_t minimum = INT64_MIN;  // Release 0.5.0 stored neither bound.
+  std::int64_t maximum = INT64_MAX;
 };
+
+inline bool is_sequence(const TableSchema& table) {
+  return !list_annotations(table.columns[0], "sequence").empty();
+}
 
 // Throws 42809 if `table` is not a sequence.
 inline SequenceOptions get_sequence_options(const TableSchema& table) {

@@ -1,8 +1,11 @@
 #include "gateway/catalog/psql_catalog.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fnmatch.h>
 
+#include "gateway/catalog/column_annotations.h"
+#include "gateway/routine/definition_analysis.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
 
@@ -11,13 +14,13 @@ namespace {
 
 using Rows = std::vector<std::vector<Value>>;
 
-std::string format_literal(ValueView value) {
-  if (value.get_type() < ValueType::kTimestamp || value.get_type() == ValueType::kDecimal) {
+std::string format_literal(ValueView value, const SqlType& type) {
+  if (value.is_null() ||
+      (type != SqlTypeId::kTimeOfDay &&
+       (value.get_type() < ValueType::kTimestamp || value.get_type() == ValueType::kDecimal))) {
     return tessdb::to_string(value);
   }
-  Buffer text;
-  append_text_value(text, SqlType(ColumnType{value.get_type()}), value, {});
-  return "'" + absl::StrReplaceAll(std::string(text.get_view()), {{"'", "''"}}) + "'";
+  return "'" + absl::StrReplaceAll(format_output(type, value, {}), {{"'", "''"}}) + "'";
 }
 
 std::string format_node(const ExpressionNode& node, std::span<const std::string> operands) {
@@ -39,8 +42,9 @@ std::string format_node(const ExpressionNode& node, std::span<const std::string>
       {Opcode::kCheckRange, "{}"},
       {Opcode::kToDouble, "{}"}};
   if (node.opcode == Opcode::kLiteral || node.opcode == Opcode::kColumn) {
-    return node.opcode == Opcode::kColumn ? tessdb::to_string(node.value)
-                                          : format_literal(node.value);
+    return node.opcode == Opcode::kColumn
+               ? tessdb::to_string(node.value)
+               : format_literal(node.value, SqlType(ColumnType{node.value.get_type()}));
   }
   if (const auto pattern = kPatterns.find(node.opcode); pattern != kPatterns.end()) {
     return fmt::format(fmt::runtime(pattern->second), operands.empty() ? "" : operands[0],
@@ -64,29 +68,44 @@ std::string format_expression(const Expression& expression) {
 }
 
 // psql treats an OID as text, so a 64-bit hash serves and all gateways agree on it.
-std::string get_oid(const SqlTable& table) { return std::to_string(table.name_hash); }
+std::string get_oid(const std::string& name) {
+  return std::to_string(std::hash<std::string>()(name));
+}
+
+std::string strip_definition(const std::string& text) {
+  return std::string(absl::StripAsciiWhitespace(text));
+}
 
 void add_listing(const SqlTable& table, Rows& rows) {
   rows.push_back({"public", table.get_name(), "table", "admin"});
 }
 
 void add_identity(const SqlTable& table, Rows& rows) {
-  rows.push_back({get_oid(table), "public", table.get_name()});
+  rows.push_back({get_oid(table.get_name()), "public", table.get_name()});
 }
 
 void add_properties(const SqlTable& table, Rows& rows) {
-  rows.push_back({std::to_string(table.get_schema().checks.size()), "r", "t", "f", "f", "f", "f",
-                  "f", "f", "", "0", "", "p", "d", Value()});
+  rows.push_back({std::to_string(table.get_schema().checks.size() + table.stored_checks.size()),
+                  "r", "t", "f", "t", "f", "f", "f", "f", "", "0", "", "p", "d", Value()});
 }
 
 void add_columns(const SqlTable& table, Rows& rows) {
   for (const std::uint16_t index : table.visible_columns) {
     const SqlColumn& column = table.columns[index];
     const ColumnSchema& schema = table.get_schema().columns[index];
-    const std::string default_text = format_expression(
-        schema.computed_default.is_empty() ? schema.default_value : schema.computed_default);
-    rows.push_back({column.name, to_string(column.type), default_text == "null" ? "" : default_text,
-                    schema.is_nullable ? "f" : "t", Value(), "", ""});
+    const bool is_generated = !column.generation_text.empty();
+    const std::string default_text =
+        is_generated                         ? strip_definition(column.generation_text)
+        : !column.default_text.empty()       ? strip_definition(column.default_text)
+        : schema.computed_default.is_empty() ? format_literal(schema.default_value, column.type)
+                                             : format_expression(schema.computed_default);
+    const std::vector<std::string> domains =
+        list_encoded_annotations<std::string>(schema, "domain");
+    rows.push_back({column.name, domains.empty() ? to_string(column.type) : domains[0],
+                    absl::AsciiStrToLower(default_text) == "null" ? "" : default_text,
+                    schema.is_nullable ? "f" : "t", Value(),
+                    !is_generated && table.is_always_generated(index) ? "a" : "",
+                    is_generated ? "s" : ""});
   }
 }
 
@@ -96,8 +115,12 @@ void add_indexes(const SqlTable& table, Rows& rows) {
                              const std::string& suffix) {
     const std::string definition =
         fmt::format(" USING {} ({}){}", method, fmt::join(columns, ", "), suffix);
-    rows.push_back({name, kind == "p" ? "t" : "f", kind.empty() ? "f" : "t", "f",
-                    is_ready ? "t" : "f", definition, "", kind, "f", "f", "f", "0"});
+    const bool is_unique =
+        !kind.empty() || std::ranges::any_of(table.additions, [&](const TableAddition& addition) {
+          return addition.kind == TableAddition::Kind::kPartialKey && addition.name == name;
+        });
+    rows.push_back({name, kind == "p" ? "t" : "f", is_unique ? "t" : "f", "f", is_ready ? "t" : "f",
+                    definition, "", kind, "f", "f", "f", "0"});
   };
   const TableSchema& schema = table.get_schema();
   if (!table.has_hidden_key()) {
@@ -120,12 +143,40 @@ void add_checks(const SqlTable& table, Rows& rows) {
   for (const CheckSchema& check : table.get_schema().checks) {
     rows.push_back({check.name, fmt::format("CHECK ({})", format_expression(check.condition))});
   }
+  for (const StoredCheck& check : table.stored_checks) {
+    rows.push_back({check.name, fmt::format("CHECK ({})", strip_definition(check.text))});
+  }
+}
+
+std::string format_foreign_key(const ForeignKey& key) {
+  return fmt::format("FOREIGN KEY ({}) REFERENCES {}({}){}{}", fmt::join(key.columns, ", "),
+                     key.parent, fmt::join(key.parent_columns, ", "),
+                     key.delete_action.empty() ? "" : " ON DELETE ", key.delete_action);
+}
+
+void add_foreign_keys(const SqlTable& table, Rows& rows) {
+  for (const ForeignKey& key : table.foreign_keys) {
+    rows.push_back({"t", key.name, format_foreign_key(key), table.get_name()});
+  }
+}
+
+// psql prints what follows " TRIGGER ".
+void add_triggers(const SqlTable& table, Rows& rows) {
+  for (const std::string& definition : table.triggers) {
+    const std::size_t offset =
+        absl::AsciiStrToLower(definition).find("trigger") + std::strlen("trigger");
+    rows.push_back(
+        {"", "CREATE TRIGGER " + strip_definition(definition.substr(offset)), "O", "f", Value()});
+  }
 }
 
 struct CatalogQuery {
   std::string_view prefix;
-  void (*add_rows)(const SqlTable&, Rows&) = nullptr;  // Null for objects that never exist.
+  void (*add_rows)(const SqlTable&, Rows&) = nullptr;  // Null unless the rows describe a table.
 };
+
+constexpr std::string_view kReferencesPrefix =
+    "SELECT conname, conrelid::pg_catalog.regclass AS ontable,";
 
 constexpr CatalogQuery kQueries[] = {
     {"SELECT n.nspname as \"Schema\",\n  c.relname as \"Name\",\n  CASE c.relkind", add_listing},
@@ -134,6 +185,9 @@ constexpr CatalogQuery kQueries[] = {
     {"SELECT a.attname,\n  pg_catalog.format_type(", add_columns},
     {"SELECT c2.relname, i.indisprimary,", add_indexes},
     {"SELECT r.conname, pg_catalog.pg_get_constraintdef(", add_checks},
+    {"SELECT true as sametable, conname,", add_foreign_keys},
+    {kReferencesPrefix},
+    {"SELECT t.tgname, pg_catalog.pg_get_triggerdef(", add_triggers},
     {"SELECT pol.polname, pol.polpermissive,"},
     {"SELECT oid, stxrelid::pg_catalog.regclass,"},
     {"SELECT pubname\n     , NULL"},
@@ -167,13 +221,34 @@ bool matches_pattern(std::string_view sql, std::string_view catalog_column,
   return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
 }
 
-bool is_selected(const SqlTable& table, std::string_view sql, bool is_by_name) {
-  if (!is_by_name) {
-    return contains_text(sql, "'" + get_oid(table) + "'");
+// `kind` is that of pg_class.
+bool is_selected(const std::string& name, char kind, std::string_view sql,
+                 const CatalogQuery& query) {
+  if (query.add_rows != add_listing && query.add_rows != add_identity) {
+    return contains_text(sql, "'" + get_oid(name) + "'");
   }
-  return (!contains_text(sql, "c.relkind IN (") || contains_text(sql, "c.relkind IN ('r'")) &&
-         matches_pattern(sql, "n.nspname", "public") &&
-         matches_pattern(sql, "c.relname", table.get_name());
+  const std::size_t kinds_offset = sql.find("c.relkind IN (");
+  return (kinds_offset == std::string_view::npos ||
+          sql.find(fmt::format("'{}'", kind), kinds_offset) < sql.find(')', kinds_offset)) &&
+         matches_pattern(sql, "n.nspname", "public") && matches_pattern(sql, "c.relname", name);
+}
+
+void add_view_rows(const CatalogQuery& query, const std::string& name,
+                   const std::string& definition, const SchemaCache& schema, Rows& rows) {
+  if (query.add_rows == add_listing) {
+    rows.push_back({"public", name, "view", "admin"});
+  } else if (query.add_rows == add_identity) {
+    rows.push_back({get_oid(name), "public", name});
+  } else if (query.add_rows == add_properties) {
+    rows.push_back({"0", "v", "f", "f", "f", "f", "f", "f", "f", "", "0", "", "p", "n", Value()});
+  } else if (query.add_rows == add_columns) {
+    const auto tree = parse_stored_definition(definition, "ViewStmt");
+    for (const OutputColumn& column :
+         analyze_view(tree->get_statements()[0], read_column_counts(definition), schema, {})
+             .columns) {
+      rows.push_back({column.name, to_string(column.type), "", "f", Value(), "", ""});
+    }
+  }
 }
 
 }  // namespace
@@ -186,17 +261,33 @@ CatalogAnswer answer_psql_catalog_query(std::string_view sql, const SchemaCache&
       throw_unsupported("this psql command", R"(Use \dt or \d TABLE.)");
     }
   }
-  const auto add_rows = find_query(sql)->add_rows;
+  const CatalogQuery& query = *find_query(sql);
+  const auto add_rows = query.add_rows;
   CatalogAnswer answer;
   for (const auto& [name, table] : schema.get_tables()) {
-    if (add_rows != nullptr &&
-        is_selected(*table, sql, add_rows == add_listing || add_rows == add_identity)) {
+    if (add_rows != nullptr && is_selected(name, 'r', sql, query)) {
       add_rows(*table, answer.rows);
     }
+    for (const ForeignKey& key : table->foreign_keys) {
+      if (query.prefix == kReferencesPrefix && !table->is_staged() &&
+          is_selected(key.parent, 'r', sql, query)) {
+        answer.rows.push_back({key.name, name, format_foreign_key(key)});
+      }
+    }
   }
-  // psql shows the column names of only the listing.
+  const std::string prefix = get_view_object_name("");
+  for (const auto& [name, definition] : schema.get_objects()) {
+    if (name.starts_with(prefix) && is_selected(name.substr(prefix.size()), 'v', sql, query)) {
+      add_view_rows(query, name.substr(prefix.size()), definition, schema, answer.rows);
+    }
+  }
+  // psql needs no other column names.
   if (add_rows == add_listing) {
     answer.columns = {{"Schema"}, {"Name"}, {"Type"}, {"Owner"}};
+  } else if (add_rows == add_foreign_keys) {
+    answer.columns = {{"sametable"}, {"conname"}, {"condef"}, {"ontable"}};
+  } else if (query.prefix == kReferencesPrefix) {
+    answer.columns = {{"conname"}, {"ontable"}, {"condef"}};
   } else {
     answer.columns.resize(answer.rows.empty() ? 1 : answer.rows[0].size(), {"?column?"});
   }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "gateway/catalog/column_annotations.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -32,6 +33,40 @@ SqlType translate_enum_type(const ParseNode& statement) {
   return make_enum_type(std::move(type));
 }
 
+SqlType make_domain_type(std::shared_ptr<const ParseTree> definition) {
+  const ParseNode statement = definition->get_statements()[0];
+  SqlType type = resolve_type(statement["typeName"]);
+  type.domain = std::make_shared<const DomainType>(
+      DomainType{statement.get_names("domainname").back(), std::move(definition)});
+  return type;
+}
+
+// Unlike SqlColumn::type, the result has the column's domain.
+SqlType get_declared_column_type(const SqlTable& table, std::uint16_t column_index,
+                                 const SchemaCache& schema, std::vector<SqlTablePointer>& tables) {
+  for (const std::string& name :
+       list_encoded_annotations<std::string>(table.get_schema().columns[column_index], "domain")) {
+    tables.push_back(schema.get_object_table());
+    const auto object = schema.get_objects().find(get_type_object_name(name));
+    auto tree = object == schema.get_objects().end() ? nullptr
+                                                     : parse_stored_definition(object->second, "");
+    if (tree && tree->get_statements()[0].get_type() == "CreateDomainStmt") {
+      if (SqlType type = make_domain_type(std::move(tree));
+          type == table.columns[column_index].type) {
+        return type;
+      }
+    }
+  }
+  return table.columns[column_index].type;
+}
+
+// As in PostgreSQL, a parameter or a result has no length or precision but that of its domain.
+SqlType resolve_signature_type(const ParseNode& type_name, const SchemaCache& schema,
+                               Routine& routine) {
+  const SqlType type = resolve_declared_type(type_name, schema, routine.tables);
+  return type.domain ? type : type.strip_modifier();
+}
+
 class TypeResolver {
  public:
   TypeResolver(const SchemaCache& schema, std::vector<SqlTablePointer>& tables)
@@ -58,10 +93,17 @@ class TypeResolver {
     if (object != schema_.get_objects().end()) {
       tables_.push_back(schema_.get_object_table());
       const auto tree = parse_stored_definition(object->second, "");
-      return resolve_fields(tree->get_statements()[0], depth + 1);
+      return tree->get_statements()[0].get_type() == "CreateDomainStmt"
+                 ? make_domain_type(tree)
+                 : resolve_fields(tree->get_statements()[0], depth + 1);
     }
     tables_.push_back(table->second);
-    return make_row_type(*table->second);
+    RowType row_type = *make_row_type(*table->second).row_type;
+    for (OutputColumn& field : row_type.fields) {
+      field.type = get_declared_column_type(
+          *table->second, table->second->resolve_column(field.name), schema_, tables_);
+    }
+    return SqlType(std::move(row_type));
   }
 
   SqlType resolve_fields(const ParseNode& statement, int depth) {
@@ -155,14 +197,9 @@ void add_routine_parameter(const ParseNode& node, const SchemaCache& schema, Rou
   if (mode == "VARIADIC") {
     throw_unsupported("a VARIADIC parameter");
   }
-  // As in PostgreSQL, a parameter has no length or precision.
   const RoutineParameter parameter{
-      std::string(node.get_text("name")),
-      resolve_declared_type(node["argType"], schema, routine.tables).strip_modifier(),
-      mode != "OUT" && mode != "TABLE",
-      mode.ends_with("OUT") || mode == "TABLE",
-      node["defexpr"],
-      find_domain(node["argType"], schema)};
+      std::string(node.get_text("name")), resolve_signature_type(node["argType"], schema, routine),
+      mode != "OUT" && mode != "TABLE", mode.ends_with("OUT") || mode == "TABLE", node["defexpr"]};
   if (parameter.type.id > SqlTypeId::kInterval && !parameter.type.row_type) {
     throw_unsupported("a parameter of type " + to_string(parameter.type));
   }
@@ -202,7 +239,7 @@ void set_routine_result(const ParseNode& type_name, const SchemaCache& schema, R
     return;
   }
   if (type_name) {
-    routine.result_type = resolve_declared_type(type_name, schema, routine.tables).strip_modifier();
+    routine.result_type = resolve_signature_type(type_name, schema, routine);
   }
   RowType outputs;
   for (const RoutineParameter& parameter : routine.parameters) {
@@ -224,7 +261,7 @@ void set_routine_result(const ParseNode& type_name, const SchemaCache& schema, R
   }
   const bool is_record = routine.is_procedure || outputs.fields.size() > 1;
   if (const SqlType expected = is_record ? SqlTypeId::kRecord : outputs.fields[0].type;
-      type_name && routine.result_type != expected) {
+      type_name && routine.result_type.strip_modifier() != expected.strip_modifier()) {
     throw_invalid_definition("function result type must be {} because of OUT parameters",
                              to_string(expected));
   }
@@ -255,6 +292,13 @@ std::string Routine::get_object_name() const {
 
 bool Routine::has_output_parameters() const {
   return std::ranges::any_of(parameters, &RoutineParameter::is_output);
+}
+
+bool Routine::has_same_domains(const std::vector<SqlType>& input_types) const {
+  const auto get_domain_name = [](const SqlType& type) {
+    return type.domain ? type.domain->name : "";
+  };
+  return std::ranges::equal(list_input_types(), input_types, {}, get_domain_name, get_domain_name);
 }
 
 std::shared_ptr<const ParseTree> parse_stored_definition(const std::string& definition,
@@ -313,18 +357,6 @@ SqlType resolve_declared_type(const ParseNode& type_name, const SchemaCache& sch
   return TypeResolver(schema, tables).resolve_name(type_name);
 }
 
-std::shared_ptr<const ParseTree> find_domain(const ParseNode& type_name,
-                                             const SchemaCache& schema) {
-  const std::vector<std::string> names = type_name.get_names("names");
-  const auto object = schema.get_objects().find(get_type_object_name(names.back()));
-  if (object == schema.get_objects().end() || type_name["pct_type"] || names[0] == "pg_catalog" ||
-      find_type_by_name(names[0])) {
-    return nullptr;
-  }
-  auto tree = parse_stored_definition(object->second, "");
-  return tree->get_statements()[0].get_type() == "CreateDomainStmt" ? tree : nullptr;
-}
-
 SqlType resolve_column_type(std::vector<std::string> names, const SchemaCache& schema,
                             std::vector<SqlTablePointer>& tables) {
   if (names.size() < 2) {
@@ -337,7 +369,8 @@ SqlType resolve_column_type(std::vector<std::string> names, const SchemaCache& s
     throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", names.back());
   }
   tables.push_back(table->second);
-  return table->second->columns[table->second->resolve_column(column_name)].type;
+  return get_declared_column_type(*table->second, table->second->resolve_column(column_name),
+                                  schema, tables);
 }
 
 std::string get_unqualified_name(const std::vector<std::string>& names) {

@@ -10,13 +10,17 @@ namespace tessdb::gateway {
 // Each thread parses a definition at its first use, and cannot serve other sessions meanwhile.
 inline constexpr std::size_t kMaxDefinitionSize = 128 << 10;
 
+struct DomainType {
+  std::string name;
+  std::shared_ptr<const ParseTree> definition;  // Its CREATE DOMAIN.
+};
+
 struct RoutineParameter {
   std::string name;  // Empty if it has none.
   SqlType type;
   bool is_input = true;
   bool is_output = false;  // Also for a column of RETURNS TABLE.
   ParseNode default_value{};
-  std::shared_ptr<const ParseTree> domain{};  // Null, or the CREATE DOMAIN of its type.
 };
 
 // A function, a procedure or a DO block, without its parsed body. Immutable.
@@ -24,6 +28,8 @@ struct Routine {
   [[nodiscard]] std::vector<SqlType> list_input_types() const;
   [[nodiscard]] std::string get_object_name() const;
   [[nodiscard]] bool has_output_parameters() const;
+  // The object name has only base types, so it does not tell whether this holds.
+  [[nodiscard]] bool has_same_domains(const std::vector<SqlType>& input_types) const;
 
   std::string name;  // Empty for DO.
   bool is_procedure = false;
@@ -58,8 +64,6 @@ SqlType make_row_type(const SqlTable& table);
 // Appends what the result depends on to `tables`.
 SqlType resolve_declared_type(const ParseNode& type_name, const SchemaCache& schema,
                               std::vector<SqlTablePointer>& tables);
-// Returns the CREATE DOMAIN of `type_name`, or null. The function above returns its base type.
-std::shared_ptr<const ParseTree> find_domain(const ParseNode& type_name, const SchemaCache& schema);
 // Like resolve_declared_type, for `names`%TYPE.
 SqlType resolve_column_type(std::vector<std::string> names, const SchemaCache& schema,
                             std::vector<SqlTablePointer>& tables);

@@ -7,6 +7,7 @@
 #include "gateway/catalog/routine.h"
 #include "gateway/catalog/table_additions.h"
 #include "gateway/catalog/table_definition.h"
+#include "gateway/routine/definition_analysis.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -201,7 +202,7 @@ bool needs_empty_index(const ParseNode& statement) {
 }
 
 IndexSchema translate_index_columns(const ParseNode& statement, const SqlTable& table,
-                                    const FormatContext& time) {
+                                    const SchemaCache& schema, const FormatContext& time) {
   IndexSchema index{std::string(statement.get_text("idxname"))};
   if (needs_empty_index(statement)) {
     if (statement["unique"]) {
@@ -225,7 +226,7 @@ IndexSchema translate_index_columns(const ParseNode& statement, const SqlTable& 
     }
   }
   if (statement["whereClause"]) {
-    index.predicate = translate_condition(statement["whereClause"], table, time, "WHERE");
+    index.predicate = translate_condition(statement["whereClause"], table, time, "WHERE", schema);
   }
   return index;
 }
@@ -233,9 +234,10 @@ IndexSchema translate_index_columns(const ParseNode& statement, const SqlTable& 
 // Returns the partial key that has the definition of `index` and a ready index, if its validation
 // has not finished. An `index` without a name matches any name.
 std::optional<TableAddition> find_pending_key(const SqlTable& table, const IndexSchema& index,
-                                              const SchemaCache& schema, std::string_view sql) {
+                                              const SchemaCache& schema, const FormatContext& time,
+                                              std::string_view sql) {
   for (const TableAddition& addition : table.additions) {
-    TableAddition key = translate_partial_key(table, index, sql);
+    TableAddition key = translate_partial_key(table, index, schema, time, sql);
     key.name = index.name.empty() ? addition.name : index.name;
     if (key.name == addition.name && is_pending_addition(key, schema)) {
       return key;
@@ -260,12 +262,12 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
   statement.allow_fields({"idxname", "relation", "accessMethod", "indexParams", "whereClause",
                           "indexIncludingParams", "unique", "concurrent", "if_not_exists"});
   const SqlTablePointer table = schema.resolve_table(statement["relation"]);
-  IndexSchema index = translate_index_columns(statement, *table, time);
+  IndexSchema index = translate_index_columns(statement, *table, schema, time);
   const bool is_key = statement["unique"] && !statement["whereClause"];
   UniqueKeySchema key{.name = index.name, .columns = index.columns, .annotation = kIndexAnnotation};
   Definition definition{"CREATE INDEX", static_cast<bool>(statement["if_not_exists"])};
   if (statement["unique"] && !is_key) {
-    if (std::optional<TableAddition> pending = find_pending_key(*table, index, schema, sql)) {
+    if (std::optional<TableAddition> pending = find_pending_key(*table, index, schema, time, sql)) {
       definition.addition = std::move(pending);
       definition.validates_rows = true;
       return definition;
@@ -290,7 +292,7 @@ Definition translate_index(const ParseNode& statement, const SchemaCache& schema
   } else {
     if (statement["unique"]) {
       reject_constraint_name(*table, index.name);
-      definition.addition = translate_partial_key(*table, index, sql);
+      definition.addition = translate_partial_key(*table, index, schema, time, sql);
       definition.validates_rows = true;
     }
     if (needs_empty_index(statement)) {
@@ -334,6 +336,13 @@ Definition translate_removal(const ParseNode& statement, const SchemaCache& sche
   if (kind == "TABLE") {
     reject_used_identities(names, schema);
   }
+  if (kind != "INDEX") {
+    DroppedNames dropped{.tables = names};
+    add_dependent_objects(dropped, statement.get_text("behavior") == "DROP_CASCADE", schema);
+    for (const std::string& name : dropped.objects) {
+      definition.options.object_changes.push_back({name, schema.get_objects().at(name), ""});
+    }
+  }
   if (objects.size() > 1) {
     ReplaceTables change;
     for (const std::string& name : names) {
@@ -342,7 +351,9 @@ Definition translate_removal(const ParseNode& statement, const SchemaCache& sche
       }
     }
     // If another session has dropped one of them meanwhile, the others still exist.
-    return {definition.command_tag, false, std::move(change)};
+    definition.is_optional = false;
+    definition.change = std::move(change);
+    return definition;
   }
   const std::string name = get_dropped_name(objects[0]);
   if (kind != "INDEX") {

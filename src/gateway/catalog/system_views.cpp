@@ -23,9 +23,7 @@ std::vector<RelationEntry> list_relations(const SchemaCache& schema) {
   std::vector<RelationEntry> relations;
   for (const auto& [name, table] : schema.get_tables()) {
     if (!table->is_staged() && !name.starts_with('$')) {
-      const bool is_sequence =
-          !list_annotations(table->get_schema().columns[0], "sequence").empty();
-      relations.push_back({quote_sql_string(name), is_sequence ? 'S' : 'r'});
+      relations.push_back({quote_sql_string(name), is_sequence(table->get_schema()) ? 'S' : 'r'});
     }
   }
   const std::string prefix = get_view_object_name("");
@@ -37,12 +35,18 @@ std::vector<RelationEntry> list_relations(const SchemaCache& schema) {
   return relations;
 }
 
+// bytea stands for the type "char", whose binary format it has.
 std::vector<std::string> list_type_rows() {
   std::vector<std::string> rows;
   for (int id = 0; id <= static_cast<int>(SqlTypeId::kRecord); ++id) {
     const SqlTypeInfo& info = SqlType(static_cast<SqlTypeId>(id)).get_info();
-    rows.push_back(fmt::format("{}, '{}', {}, {}", info.oid, info.internal_name, kCatalogNamespace,
-                               info.array_oid));
+    rows.push_back(fmt::format("{0}, '{1}', {2}, {3}, 0, '{4}'::bytea, '{1}in'", info.oid,
+                               info.internal_name, kCatalogNamespace, info.array_oid,
+                               info.array_oid == 0 ? 'p' : 'b'));
+    if (info.array_oid != 0) {
+      rows.push_back(fmt::format("{}, '_{}', {}, 0, {}, 'b'::bytea, 'array_in'", info.array_oid,
+                                 info.internal_name, kCatalogNamespace, info.oid));
+    }
   }
   return rows;
 }
@@ -74,7 +78,8 @@ std::optional<std::string> define_system_view(const ParseNode& relation,
                         fmt::format("{}, 'public'", kPublicNamespace)});
   }
   if (name == "pg_type") {
-    return define_view("oid, typname, typnamespace, typarray", "0, '', 0, 0", list_type_rows());
+    return define_view("oid, typname, typnamespace, typarray, typelem, typtype, typinput",
+                       "0, '', 0, 0, 0, ''::bytea, ''", list_type_rows());
   }
   std::vector<std::string> rows;
   for (const auto& [quoted_name, kind] : list_relations(schema)) {

@@ -82,7 +82,9 @@ TableAddition translate_added_constraint(const ParseNode& constraint, const SqlT
     addition.kind = TableAddition::Kind::kCheck;
     addition.columns = list_checked_columns(constraint["raw_expr"], table, schema, time);
     addition.columns.resize(addition.columns.size() == 1 ? 1 : 0);
-    addition.text = read_clause_text(sql, "check");
+    addition.text = resolve_stored_expression(read_clause_text(sql, "check"), SqlTypeId::kBool,
+                                              &table, schema, time)
+                        .text;
   } else {
     addition.kind = TableAddition::Kind::kForeignKey;
     addition.columns = constraint.get_names("fk_attrs");
@@ -250,7 +252,10 @@ std::optional<Definition> translate_addition(const ParseNode& command, const Sql
       translate_added_identity(argument, table, definition);
     } else if (argument) {
       check_default(argument, table.columns[index], schema, time);
-      definition.addition->text = read_clause_text(sql, "default");
+      definition.addition->text =
+          resolve_stored_expression(read_clause_text(sql, "default"), table.columns[index].type,
+                                    nullptr, schema, time)
+              .text;
     } else {
       definition.addition->text = "NULL";
     }
@@ -272,9 +277,12 @@ std::optional<Definition> translate_addition(const ParseNode& command, const Sql
 }
 
 TableAddition translate_partial_key(const SqlTable& table, const IndexSchema& index,
+                                    const SchemaCache& schema, const FormatContext& time,
                                     std::string_view sql) {
   return {table.get_name(), index.name, TableAddition::Kind::kPartialKey, index.columns,
-          read_clause_text(sql, "where")};
+          resolve_stored_expression(read_clause_text(sql, "where"), SqlTypeId::kBool, &table,
+                                    schema, time)
+              .text};
 }
 
 }  // namespace tessdb::gateway

@@ -37,6 +37,7 @@ std::optional<Definition> translate_addition(const ParseNode& command, const Sql
                                              std::string_view sql);
 // `sql` is CREATE UNIQUE INDEX with WHERE.
 TableAddition translate_partial_key(const SqlTable& table, const IndexSchema& index,
+                                    const SchemaCache& schema, const FormatContext& time,
                                     std::string_view sql);
 
 }  // namespace tessdb::gateway

@@ -12,6 +12,7 @@
 #include "gateway/expression/stored_expression.h"
 #include "gateway/routine/token_reader.h"
 #include "gateway/sql_error.h"
+#include "gateway/types/datetime.h"
 #include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
@@ -31,6 +32,9 @@ class DefinitionPlanner final : public SubqueryPlanner {
 
   [[nodiscard]] const SchemaCache& get_schema() const override { return schema_; }
   std::vector<SqlTablePointer>& get_dependencies() override { return dependencies_; }
+  void record_sequence_use(const SqlTablePointer& sequence) override {
+    dependencies_.push_back(sequence);
+  }
   void record_routine_call() override { throw_unsupported("a function in a table definition"); }
   ExpressionPointer plan_subquery(const ParseNode& /*select*/, const NameScope& /*outer*/,
                                   CallMode /*mode*/) override {
@@ -120,6 +124,18 @@ ExpressionPointer translate_row_predicate(const ParseNode& node, const SqlTable&
   return ExpressionTranslator(context, scope, planner).translate_predicate(node, clause);
 }
 
+void record_expression(const ParseNode& node, const SqlType& type, NameScope& scope,
+                       const SchemaCache& schema, const FormatContext& time,
+                       DefinitionRecord& record) {
+  DefinitionPlanner planner(schema, "");
+  TranslationContext context{.time = time, .assumes_utc = false, .definition = &record};
+  ExpressionTranslator translator(context, scope, &planner);
+  translator.convert_for_column(translator.translate_node(node), {"value", type});
+  for (const SqlTablePointer& table : planner.get_dependencies()) {
+    record.used_tables.insert(table->get_real_name());
+  }
+}
+
 void reject_current_time(const Expression& condition, std::string_view clause) {
   if (is_computed(condition)) {
     throw_unsupported(fmt::format("the current time in {}", clause));
@@ -165,7 +181,10 @@ void set_default(const ParseNode& constraint, const FormatContext& time, Definit
   }
   const auto exported = planner.export_constraint(constraint, *source, "DEFAULT");
   if (const auto* text = std::get_if<std::string>(&exported)) {
-    return add_encoded_annotation(column, "default_text", *text);
+    return add_encoded_annotation(
+        column, "default_text",
+        resolve_stored_expression(*text, get_sql_type(column), nullptr, planner.get_schema(), time)
+            .text);
   }
   const auto& value = std::get<Expression>(exported);
   const bool is_local_current_time = column.modifier.variant == TypeVariant::kLocalTimestamp &&
@@ -275,8 +294,10 @@ ColumnSchema translate_column(const ParseNode& definition, const FormatContext& 
       pending.push_back({constraint, {column.name}});
     }
   }
-  if (const auto domain = find_domain(definition["typeName"], planner.get_schema())) {
-    add_domain_constraints(domain, has_default, time, planner.get_schema(), column, pending);
+  if (type.domain) {
+    add_encoded_annotation(column, "domain", type.domain->name);
+    add_domain_constraints(type.domain->definition, has_default, time, planner.get_schema(), column,
+                           pending);
   }
   return column;
 }
@@ -391,10 +412,16 @@ class TableBuilder {
          std::ranges::any_of(schema_.unique_keys, has_column, &UniqueKeySchema::columns))) {
       throw_unsupported("a key of type " + to_string(typed.type));
     }
-    // The library and `tessdb import` see bytes.
-    if (typed.type == SqlTypeId::kUuid) {
-      schema_.checks.push_back({choose_name({{}, {typed.name}}, "uuid"),
-                                get_length(column(typed.name)) == typed.type.get_info().size});
+    // The library sees only bytes or an integer.
+    if (typed.type == SqlTypeId::kUuid || typed.type == SqlTypeId::kInterval) {
+      schema_.checks.push_back(
+          {choose_name({{}, {typed.name}}, typed.type.get_info().internal_name),
+           get_length(column(typed.name)) == typed.type.get_info().size});
+    }
+    if (typed.type == SqlTypeId::kTimeOfDay) {
+      schema_.checks.push_back(
+          {choose_name({{}, {typed.name}}, "time"),
+           column(typed.name) >= 0 && column(typed.name) <= kMicrosecondsPerDay});
     }
     if (typed.type.enum_type) {
       Expression has_label = is_null(column(typed.name));
@@ -425,6 +452,12 @@ class TableBuilder {
                      "the expression of \"{}\" is not immutable, or uses a generated column",
                      column.name);
     }
+    ColumnSchema& stored = schema_.columns[table.resolve_column(column.name)];
+    remove_annotations(stored, "generated");
+    add_encoded_annotation(
+        stored, "generated",
+        resolve_stored_expression(column.generation_text, column.type, &table, other_tables_, time_)
+            .text);
   }
 
   void add_check(const PendingConstraint& constraint, const SqlTable& table) {
@@ -439,8 +472,10 @@ class TableBuilder {
                                        .export_constraint(node, *predicate, "CHECK")
                                  : planner_.export_constraint(node, *predicate, "CHECK");
     if (const auto* text = std::get_if<std::string>(&exported)) {
+      const ResolvedExpression resolved = resolve_stored_expression(
+          *text, SqlTypeId::kBool, &table, other_tables_, time_, value_column);
       return add_encoded_annotation(schema_.columns[0], "check",
-                                    StoredCheck{name, *text, value_column});
+                                    StoredCheck{name, resolved.text, value_column});
     }
     reject_current_time(std::get<Expression>(exported), "CHECK");
     schema_.checks.push_back({name, std::get<Expression>(exported)});
@@ -486,9 +521,11 @@ class TableBuilder {
 }  // namespace
 
 Expression translate_condition(const ParseNode& node, const SqlTable& table,
-                               const FormatContext& time, std::string_view clause) {
+                               const FormatContext& time, std::string_view clause,
+                               const SchemaCache& schema) {
+  DefinitionPlanner planner(schema, "");
   Expression condition =
-      export_expression(*translate_row_predicate(node, table, time, clause, nullptr), clause);
+      export_expression(*translate_row_predicate(node, table, time, clause, &planner), clause);
   reject_current_time(condition, clause);
   return condition;
 }
@@ -553,8 +590,24 @@ void check_default(const ParseNode& value, const SqlColumn& column, const Schema
   translator.convert_for_column(translator.translate_stored_node(value, scope), column);
 }
 
+ResolvedExpression resolve_stored_expression(const std::string& text, const SqlType& type,
+                                             const SqlTable* table, const SchemaCache& schema,
+                                             const FormatContext& time,
+                                             std::string_view value_column) {
+  constexpr std::string_view kPrefix = "SELECT (";
+  const std::string sql = fmt::format("{}{})", kPrefix, text);
+  const auto tree = parse_embedded_sql(sql);
+  ResolvedExpression resolved;
+  NameScope scope = table != nullptr ? declare_columns(*table, value_column) : NameScope();
+  record_expression(tree->get_statements()[0].get_list("targetList").at(0)["val"], type, scope,
+                    schema, time, resolved.record);
+  resolved.text = resolved.record.replace_time_literals(sql).substr(kPrefix.size());
+  resolved.text.pop_back();
+  return resolved;
+}
+
 void check_domain(const std::shared_ptr<const ParseTree>& tree, const SchemaCache& schema,
-                  const FormatContext& time) {
+                  const FormatContext& time, DefinitionRecord& record) {
   const ParseNode statement = tree->get_statements()[0];
   statement.allow_fields({"domainname", "typeName", "constraints"});
   const SqlColumn column{"value", resolve_type(statement["typeName"])};
@@ -572,18 +625,28 @@ void check_domain(const std::shared_ptr<const ParseTree>& tree, const SchemaCach
   DefinitionPlanner planner(schema, "");
   TranslationContext context{time, false};
   NameScope scope;
-  ExpressionTranslator(context, scope, &planner)
-      .apply_domain(make_column(1, 0, column.type), *tree);
+  const ExpressionPointer value = make_column(1, 0, column.type);
+  ExpressionTranslator(context, scope, &planner).apply_domain(value, *tree);
+  scope.add_relation("", {{"value", value}});
+  for (const ParseNode& constraint : statement.get_list("constraints")) {
+    if (constraint["raw_expr"]) {
+      const bool is_check = constraint.get_text("contype") == "CONSTR_CHECK";
+      record_expression(constraint["raw_expr"], is_check ? SqlTypeId::kBool : column.type, scope,
+                        schema, time, record);
+    }
+  }
 }
 
 TableSchema translate_sequence(const std::string& name, const std::vector<ParseNode>& options) {
   std::map<std::string_view, std::int64_t> numbers;
+  SqlType type = SqlTypeId::kInt8;
   for (const ParseNode& option : options) {
     const std::string_view kind = option.get_text("defname");
     if (kind == "cycle" && option["arg"].get_constant_text() == "true") {
       throw_unsupported("a sequence with CYCLE");
     }
-    if (kind == "as" && !resolve_type(option["arg"]).is_integer()) {
+    type = kind == "as" ? resolve_type(option["arg"]) : type;
+    if (!type.is_integer()) {
       throw SqlError(sqlstate::kInvalidParameterValue, "the type of a sequence must be an integer");
     }
     if (option["arg"] && kind != "as" && kind != "cycle" && kind != "owned_by") {
@@ -591,15 +654,20 @@ TableSchema translate_sequence(const std::string& name, const std::vector<ParseN
           parse_text_value(SqlTypeId::kInt8, option["arg"].get_constant_text(), {}).get_int64();
     }
   }
-  numbers.insert({{"minvalue", 1}, {"maxvalue", INT64_MAX}, {"increment", 1}});
+  numbers.insert({{"minvalue", 1}, {"maxvalue", get_max_integer(type)}, {"increment", 1}});
   numbers.emplace("start", numbers["minvalue"]);
-  if (numbers["increment"] <= 0 || numbers["maxvalue"] != INT64_MAX) {
+  if (numbers["increment"] <= 0 || numbers["maxvalue"] < get_max_integer(type)) {
     throw_unsupported("a sequence with MAXVALUE, or with an increment below 1");
+  }
+  const SequenceOptions sequence{numbers["start"], numbers["increment"], numbers["minvalue"],
+                                 get_max_integer(type)};
+  if (sequence.start < sequence.minimum || sequence.start > sequence.maximum) {
+    throw SqlError(sqlstate::kInvalidParameterValue, "START is {}; expected {} to {}",
+                   sequence.start, sequence.minimum, sequence.maximum);
   }
   ColumnSchema column{
       .name = "number", .type = ValueType::kInt64, .computed_default = next_value()};
-  add_encoded_annotation(column, "sequence",
-                         SequenceOptions{numbers["start"], numbers["increment"]});
+  add_encoded_annotation(column, "sequence", sequence);
   return {name, {column}, {column.name}};
 }
 

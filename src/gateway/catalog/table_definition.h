@@ -6,6 +6,7 @@
 
 #include "engine/program/catalog_change.h"
 #include "gateway/catalog/sql_table.h"
+#include "gateway/routine/definition_record.h"
 #include "gateway/types/time_zone.h"
 
 namespace tessdb::gateway {
@@ -32,11 +33,24 @@ std::vector<std::string> list_checked_columns(const ParseNode& condition, const 
 void check_default(const ParseNode& value, const SqlColumn& column, const SchemaCache& schema,
                    const FormatContext& time);
 void check_domain(const std::shared_ptr<const ParseTree>& tree, const SchemaCache& schema,
-                  const FormatContext& time);
+                  const FormatContext& time, DefinitionRecord& record);
+
+struct ResolvedExpression {
+  std::string text;  // It has the same meaning in every session.
+  DefinitionRecord record;
+};
+
+// `text` is a condition or a value of `type`, which may name the columns of `table`. With a
+// `value_column`, it names only that one, as VALUE.
+ResolvedExpression resolve_stored_expression(const std::string& text, const SqlType& type,
+                                             const SqlTable* table, const SchemaCache& schema,
+                                             const FormatContext& time,
+                                             std::string_view value_column = {});
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time);
 // Translates a CHECK or the predicate of an index.
 Expression translate_condition(const ParseNode& node, const SqlTable& table,
-                               const FormatContext& time, std::string_view clause);
+                               const FormatContext& time, std::string_view clause,
+                               const SchemaCache& schema = {});
 
 }  // namespace tessdb::gateway

@@ -19,8 +19,52 @@ constexpr std::pair<std::string_view, std::string_view> kFunctionAliases[] = {
     {"ceiling", "ceil"},
     {"pow", "power"},
     {"position", "strpos"},
-    {"substring", "substr"},
     {"uuid_generate_v4", "gen_random_uuid"}};
+
+struct OperatorSignature {
+  std::string_view name;
+  std::vector<SqlType> parameter_types;
+};
+
+// Of the functions that are not, or not for these types, among the scalar ones.
+std::vector<OperatorSignature> list_operator_signatures() {
+  std::vector<OperatorSignature> signatures = {{"left", {kText, kInt4}},
+                                               {"right", {kText, kInt4}},
+                                               {"starts_with", {kText, kText}},
+                                               {"div", {kNumeric, kNumeric}},
+                                               {"sign", {kFloat8}},
+                                               {"abs", {kFloat4}},
+                                               {"abs", {kFloat8}},
+                                               {"length", {kBytea}},
+                                               {"to_timestamp", {kFloat8}},
+                                               {"substring", {kText, kText}},
+                                               {"substring", {kText, kInt4}},
+                                               {"substring", {kText, kInt4, kInt4}},
+                                               {"date_trunc", {kText, kTimestampTz, kText}},
+                                               {"to_char", {kInt4, kText}},
+                                               {"to_char", {kInt8, kText}},
+                                               {"now", {}},
+                                               {"version", {}}};
+  for (const std::string_view name : {"round", "trunc", "ceil", "floor", "sign"}) {
+    signatures.push_back({name, {kNumeric}});
+  }
+  for (const std::string_view name : {"lower", "upper", "length", "char_length"}) {
+    signatures.push_back({name, {kText}});
+  }
+  for (const SqlTypeId type : {kInt2, kInt4, kInt8, kNumeric}) {
+    signatures.push_back({"abs", {type}});
+    signatures.push_back({"mod", {type, type}});
+  }
+  for (const SqlTypeId type : {kDate, kTimestamp, kTimestampTz, kTimeOfDay, kInterval}) {
+    signatures.push_back({"date_part", {kText, type}});
+  }
+  return signatures;
+}
+
+bool is_quoted_literal(const ExpressionPointer& value) {
+  return value->type == kUnknown && value->kind == SqlExpression::Kind::kLiteral &&
+         !value->value.is_null();
+}
 
 // Returns the value of an integer literal that is not negative.
 std::optional<std::int64_t> find_literal_count(const ExpressionPointer& value) {
@@ -90,12 +134,38 @@ std::optional<ExpressionList> substitute_arguments(const ExpressionList& argumen
 
 }  // namespace
 
+std::vector<std::vector<SqlType>> list_builtin_signatures(std::string_view name) {
+  for (const auto& [alias, target] : kFunctionAliases) {
+    name = alias == name ? target : name;
+  }
+  std::vector<std::vector<SqlType>> signatures;
+  for (const ScalarFunction& function : get_scalar_functions()) {
+    if (function.name == name && !name.starts_with('$')) {
+      signatures.push_back(function.parameter_types);
+    }
+  }
+  static const std::vector<OperatorSignature> kOperatorSignatures = list_operator_signatures();
+  for (const auto& [candidate, types] : kOperatorSignatures) {
+    if (candidate == name && std::ranges::count(signatures, types) == 0) {
+      signatures.push_back(types);
+    }
+  }
+  return signatures;
+}
+
 ExpressionPointer ExpressionTranslator::apply_builtin(const std::string& name,
                                                       const ExpressionList& arguments) {
   for (const auto& [alias, target] : kFunctionAliases) {
     if (alias == name) {
       return apply_builtin(std::string(target), arguments);
     }
+  }
+  if (name == "substring") {
+    return apply_substring(arguments);
+  }
+  if (name == "octet_length" && arguments.size() == 1 &&
+      arguments[0]->type.strip_modifier() == kChar) {
+    return apply_scalar_function(name, {relabel_type(pad_text(arguments[0]), kText)});
   }
   if (name == "mod" && arguments.size() == 2) {
     return apply_binary_operator("%", arguments[0], arguments[1]);
@@ -174,19 +244,24 @@ ExpressionPointer ExpressionTranslator::apply_scalar_function(const std::string&
   return make_scalar_call(*functions[*best], std::move(arguments));
 }
 
+// Unlike substr, it takes a text as a pattern.
+ExpressionPointer ExpressionTranslator::apply_substring(const ExpressionList& arguments) {
+  const auto is_text = [](const ExpressionPointer& value) {
+    return value->type.get_category() == TypeCategory::kString || is_quoted_literal(value);
+  };
+  if (arguments.size() < 2 || !is_text(arguments[1]) || arguments.back()->type.is_integer()) {
+    return apply_builtin("substr", arguments);
+  }
+  const ExpressionPointer groups =
+      arguments.size() == 2 ? apply_scalar_function("regexp_match", arguments) : nullptr;
+  if (!groups) {
+    throw_unsupported("substring with a pattern of SIMILAR TO");
+  }
+  return make_function(SqlFunction::kGetElement, kText, {groups, make_literal(1, kInt4)});
+}
+
 ExpressionPointer ExpressionTranslator::apply_text_operator(const std::string& name,
                                                             const ExpressionList& arguments) {
-  if (name == "substr" && arguments.size() > 1 &&
-      (arguments[1]->type.get_category() == TypeCategory::kString ||
-       (arguments[1]->type == kUnknown && arguments[1]->kind == SqlExpression::Kind::kLiteral &&
-        !arguments[1]->value.is_null()))) {
-    const ExpressionPointer groups =
-        arguments.size() == 2 ? apply_scalar_function("regexp_match", arguments) : nullptr;
-    if (!groups) {
-      throw_unsupported("substring with a pattern of SIMILAR TO");
-    }
-    return make_function(SqlFunction::kGetElement, kText, {groups, make_literal(1, kInt4)});
-  }
   std::vector<SqlType> types = {kText, name == "starts_with" ? kText : kInt4};
   types.resize(name == "substr" && arguments.size() == 3 ? 3 : 2, kInt4);
   if (!choose_overload(name, {&types, 1}, arguments)) {
@@ -250,17 +325,24 @@ ExpressionPointer ExpressionTranslator::apply_array_function(const std::string& 
   }
   const ExpressionPointer& array = arguments[0];
   if (name == "array_append" && !arguments[1]->type.is_array) {
-    return apply_binary_operator(
-        "||", array,
-        arguments[1]->type == kUnknown
-            ? convert_type(arguments[1], array->type.id, CastContext::kImplicit, name)
-            : arguments[1]);
+    return apply_binary_operator("||", array,
+                                 arguments[1]->type == kUnknown
+                                     ? convert_type(arguments[1], array->type.get_element_type(),
+                                                    CastContext::kImplicit, name)
+                                     : arguments[1]);
   }
   if (name == "array_remove" || name == "array_position") {
+    const std::optional<SqlType> common_type = find_list_type(array->type.id, arguments[1]->type);
+    if (!common_type) {
+      return nullptr;
+    }
+    const SqlType type =
+        common_type->id == array->type.id ? array->type : SqlType(common_type->id, true);
     const ExpressionPointer result = make_scalar_call(
         "$" + name,
-        {array, convert_type(arguments[1], array->type.id, CastContext::kImplicit, name)});
-    return name == "array_remove" ? relabel_type(result, array->type) : result;
+        {trim_elements(convert_type(array, type, CastContext::kImplicit, name)),
+         convert_type(arguments[1], type.get_element_type(), CastContext::kImplicit, name)});
+    return name == "array_remove" ? relabel_type(result, type) : result;
   }
   if (name == "array_to_string") {
     return make_scalar_call(

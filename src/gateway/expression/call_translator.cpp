@@ -115,7 +115,8 @@ std::vector<RoutinePointer> ExpressionTranslator::find_routines(const ParseNode&
              : planner_->get_schema().find_routines(get_unqualified_name(names));
 }
 
-NamedValues ExpressionTranslator::translate_arguments(const ParseNode& node) {
+NamedValues ExpressionTranslator::translate_arguments(const ParseNode& node,
+                                                      bool is_procedure_call) {
   NamedValues arguments;
   for (const ParseNode& item : node.get_list("args")) {
     const std::string name(item.get_type() == "NamedArgExpr" ? item.get_text("name") : "");
@@ -124,40 +125,60 @@ NamedValues ExpressionTranslator::translate_arguments(const ParseNode& node) {
       throw SqlError(sqlstate::kSyntaxError, "an argument after a named one must have a new name");
     }
     ExpressionPointer value = translate_node(name.empty() ? item : item["arg"]);
-    // JDBC passes a parameter of type void for each result of a function.
+    // JDBC passes a parameter of type void for each result. Only a procedure has an argument for
+    // it.
     if (value->kind != SqlExpression::Kind::kParameter || value->type != kVoid) {
       arguments.push_back({name, std::move(value)});
+    } else if (is_procedure_call) {
+      arguments.push_back({name, make_literal({}, kUnknown)});
     }
   }
   return arguments;
 }
 
-ExpressionPointer ExpressionTranslator::call_routine(const std::vector<RoutinePointer>& candidates,
+ExpressionPointer ExpressionTranslator::call_routine(const ParseNode& node,
                                                      const NamedValues& arguments,
                                                      bool is_procedure_call,
                                                      std::vector<std::size_t>* output_indexes) {
   std::vector<std::pair<RoutinePointer, std::vector<std::size_t>>> matches;
   std::vector<std::vector<SqlType>> argument_types;
+  const std::vector<RoutinePointer> candidates = find_routines(node);
   for (const RoutinePointer& routine : candidates) {
     if (routine->is_trigger && (arguments.empty() || candidates.size() == 1)) {
       throw SqlError(sqlstate::kFeatureNotSupported,
                      "trigger functions can only be called as triggers");
     }
-    if (const auto indexes = match_arguments(*routine, arguments)) {
+    // The parameters of a trigger function are not those of its signature.
+    if (const auto indexes =
+            routine->is_trigger ? std::nullopt : match_arguments(*routine, arguments)) {
       matches.emplace_back(routine, *indexes);
       std::vector<SqlType>& types = argument_types.emplace_back(arguments.size());
       for (std::size_t index = 0; index < indexes->size(); ++index) {
         if ((*indexes)[index] != kDefaultArgument) {
-          types[(*indexes)[index]] = routine->parameters[index].type;
+          types[(*indexes)[index]] = routine->parameters[index].type.strip_modifier();
         }
       }
     }
   }
+  if (matches.empty()) {
+    return nullptr;
+  }
+  // As in PostgreSQL, the built-in functions compete, and hide a routine with the same types.
+  if (node.get_names("funcname").size() == 1 &&
+      (arguments.empty() || arguments.back().name.empty())) {
+    for (std::vector<SqlType>& types : list_builtin_signatures(candidates[0]->name)) {
+      const auto hidden = std::ranges::find(argument_types, types);
+      if (hidden != argument_types.end()) {
+        matches[hidden - argument_types.begin()].first = nullptr;
+      } else {
+        matches.emplace_back();
+        argument_types.push_back(std::move(types));
+      }
+    }
+  }
   const std::optional<std::size_t> best =
-      matches.empty()
-          ? std::nullopt
-          : choose_overload(candidates[0]->name, argument_types, list_argument_values(arguments));
-  if (!best) {
+      choose_overload(candidates[0]->name, argument_types, list_argument_values(arguments));
+  if (!best || !matches[*best].first) {
     return nullptr;
   }
   const auto& [routine, indexes] = matches[*best];
@@ -172,20 +193,24 @@ ExpressionPointer ExpressionTranslator::call_routine(const std::vector<RoutinePo
       output_indexes->push_back(indexes[index]);
     }
     if (indexes[index] != kDefaultArgument) {
-      values.push_back(convert_type(arguments[indexes[index]].value, parameter.type,
-                                    CastContext::kImplicit, parameter.name));
+      values.push_back(convert_type(arguments[indexes[index]].value,
+                                    parameter.type.strip_modifier(), CastContext::kImplicit,
+                                    parameter.name));
     } else if (parameter.is_input) {
       values.push_back(translate_default_value(parameter));
     } else {
       continue;
     }
-    if (parameter.domain && parameter.is_input) {
-      values.back() = apply_domain(values.back(), *parameter.domain);
+    if (parameter.type.domain && parameter.is_input) {
+      values.back() = apply_domain(values.back(), *parameter.type.domain->definition);
     }
     parameter.is_input ? void(values.back() = restore_padding(values.back())) : values.pop_back();
   }
   std::ranges::copy(routine->tables, std::back_inserter(planner_->get_dependencies()));
   planner_->record_routine_call();
+  if (context_.definition != nullptr) {
+    context_.record_object_use(routine->get_object_name());
+  }
   const RowFunction function{RowFunction::Kind::kRoutine,
                              routine->name,
                              {{routine->name, routine->result_type}},
@@ -195,7 +220,8 @@ ExpressionPointer ExpressionTranslator::call_routine(const std::vector<RoutinePo
                    std::move(values));
 }
 
-ExpressionPointer ExpressionTranslator::translate_default_value(const RoutineParameter& parameter) {
+ExpressionPointer ExpressionTranslator::translate_default_value(const RoutineParameter& parameter,
+                                                                DefinitionRecord* record) {
   constexpr int kMaxDefaultDepth = 2;
   if (default_depth_ == kMaxDefaultDepth) {
     throw SqlError(sqlstate::kStatementTooComplex,
@@ -203,13 +229,15 @@ ExpressionPointer ExpressionTranslator::translate_default_value(const RoutinePar
   }
   const VariableNames no_variables;
   TranslationContext context{context_.time, context_.assumes_utc, {}, &no_variables};
+  context.definition = record;
   NameScope scope;
   ExpressionTranslator translator(context, scope, planner_);
   translator.default_depth_ = default_depth_ + 1;
   ExpressionPointer value = translator.translate_node(parameter.default_value);
+  value = translator.convert_type(std::move(value), parameter.type, CastContext::kAssignment,
+                                  "argument of DEFAULT");
   context_.has_current_time_literal |= context.has_current_time_literal;
-  return convert_type(std::move(value), parameter.type, CastContext::kAssignment,
-                      "argument of DEFAULT");
+  return value;
 }
 
 ExpressionPointer ExpressionTranslator::call_set_function(const std::string& name,
@@ -246,7 +274,7 @@ ExpressionPointer ExpressionTranslator::call_set_function(const std::string& nam
       if (!array->type.is_array) {
         throw_undefined_function(name, arguments);
       }
-      function.columns.push_back({name, array->type.id});
+      function.columns.push_back({name, array->type.get_element_type()});
     }
   } else if (arguments.size() == 2 || arguments.size() == 3) {
     function.kind = RowFunction::Kind::kSeries;
@@ -266,27 +294,29 @@ ExpressionPointer ExpressionTranslator::call_set_function(const std::string& nam
 
 ExpressionPointer ExpressionTranslator::translate_row_function(const ParseNode& node) {
   const std::string name = node.get_builtin_name("funcname");
-  const std::vector<RoutinePointer> routines = find_routines(node);
-  if (routines.empty() && !is_builtin_set_function(name)) {
+  if (find_routines(node).empty() && !is_builtin_set_function(name)) {
     return nullptr;
   }
   node.allow_fields({"funcname", "args", "funcformat"});
   const NamedValues arguments = translate_arguments(node);
-  if (ExpressionPointer call = call_routine(routines, arguments, false)) {
+  if (ExpressionPointer call = call_routine(node, arguments, false)) {
     return call;
   }
-  if (!is_builtin_set_function(name)) {
+  if (is_builtin_set_function(name)) {
+    return call_set_function(name, list_argument_values(arguments));
+  }
+  if (list_builtin_signatures(name).empty()) {
     throw_undefined_function(name, list_argument_values(arguments));
   }
-  return call_set_function(name, list_argument_values(arguments));
+  return nullptr;
 }
 
 ExpressionPointer ExpressionTranslator::translate_procedure_call(const ParseNode& node,
                                                                  std::vector<ParseNode>& outputs) {
   node.allow_fields({"funcname", "args", "funcformat"});
-  const NamedValues arguments = translate_arguments(node);
+  const NamedValues arguments = translate_arguments(node, true);
   std::vector<std::size_t> output_indexes;
-  ExpressionPointer call = call_routine(find_routines(node), arguments, true, &output_indexes);
+  ExpressionPointer call = call_routine(node, arguments, true, &output_indexes);
   if (!call) {
     throw_undefined_function(node.get_builtin_name("funcname"), list_argument_values(arguments),
                              "procedure");

@@ -121,7 +121,9 @@ ExpressionPointer ExpressionTranslator::translate_constant(const ParseNode& node
   }
   const std::string text = node.get_constant_text();
   if (node["sval"]) {
-    return make_literal(text, kUnknown);
+    // See DefinitionRecord::time_literals.
+    const std::int64_t offset = context_.definition != nullptr ? node.get_integer("location") : 0;
+    return make_node({.index = static_cast<std::uint32_t>(offset), .value = text});
   }
   if (node["boolval"]) {
     return make_literal(text == "true", kBool);
@@ -147,6 +149,12 @@ ExpressionPointer ExpressionTranslator::translate_parameter(const ParseNode& nod
 }
 
 ExpressionPointer ExpressionTranslator::translate_cast(const ParseNode& node) {
+  // pg_type has the name of a function where PostgreSQL has its OID.
+  if (context_.uses_system_view && node["typeName"].get_builtin_name("names") == "regproc" &&
+      node["arg"]["sval"]) {
+    return make_literal(TokenReader(node["arg"].get_constant_text()).read_qualified_name().back(),
+                        kText);
+  }
   const SqlType type = planner_ != nullptr
                            ? resolve_declared_type(node["typeName"], planner_->get_schema(),
                                                    planner_->get_dependencies())
@@ -154,15 +162,12 @@ ExpressionPointer ExpressionTranslator::translate_cast(const ParseNode& node) {
   if (type.precision && type.is_array) {
     throw_unsupported("a cast to an array of a type with a length or precision");
   }
-  if (const auto domain =
-          planner_ != nullptr ? find_domain(node["typeName"], planner_->get_schema()) : nullptr) {
-    return apply_domain(
-        convert_type(translate_node(node["arg"]), type, CastContext::kExplicit, "CAST"), *domain);
-  }
-  if (type.is_array && node["arg"].get_type() == "A_ArrayExpr") {
+  context_.record_object_use(get_type_object_name(node["typeName"].get_names("names").back()));
+  if (type.is_array && !type.domain && node["arg"].get_type() == "A_ArrayExpr") {
     return make_array(translate_list(node["arg"].get_list("elements")), type.id);
   }
-  return convert_type(translate_node(node["arg"]), type, CastContext::kExplicit, "CAST");
+  return convert_to_declared_type(translate_node(node["arg"]), type, CastContext::kExplicit,
+                                  "CAST");
 }
 
 ExpressionPointer ExpressionTranslator::apply_domain(ExpressionPointer value,
@@ -208,7 +213,7 @@ ExpressionPointer ExpressionTranslator::make_array(ExpressionList elements, SqlT
   for (ExpressionPointer& element : elements) {
     element = convert_type(std::move(element), element_type, CastContext::kExplicit, "ARRAY");
   }
-  return make_function(SqlFunction::kMakeArray, {element_type.id, true}, std::move(elements));
+  return make_function(SqlFunction::kMakeArray, element_type.get_array_type(), std::move(elements));
 }
 
 ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node) {
@@ -236,7 +241,11 @@ ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node
   if (!node["lexpr"]) {
     return apply_sign(name, translate_node(node["rexpr"]));
   }
-  const ExpressionList operands = translate_list({node["lexpr"], node["rexpr"]});
+  ExpressionList operands = translate_list({node["lexpr"], node["rexpr"]});
+  // The comparison has only the lengths of intervals as its operands.
+  if (kind == "NULLIF" && operands[0]->type == kUnknown && operands[1]->type == kInterval) {
+    operands[0] = convert_type(operands[0], kInterval, CastContext::kImplicit, kind);
+  }
   if (is_membership) {
     return negate_if(name == "<>", test_membership(operands[0], operands[1]));
   }
@@ -257,7 +266,7 @@ ExpressionPointer ExpressionTranslator::translate_operator(const ParseNode& node
   const SqlType first = operands[0]->type;
   const SqlType second = operands[1]->type;
   const bool keeps_type = (first.is_integer() && second.is_integer()) || first.is_float() ||
-                          first.get_category() == TypeCategory::kTime;
+                          first.get_category() == TypeCategory::kTime || first == kInterval;
   ExpressionPointer value = keeps_type ? operands[0] : result->operands[0];
   const SqlType type = value->type.id == kVarchar ? kText : value->type;
   return make_operator(Opcode::kIfElse, type,

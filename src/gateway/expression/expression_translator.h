@@ -42,8 +42,7 @@ class ExpressionTranslator : public TypeRules {
   ExpressionPointer translate_predicate(const ParseNode& node, std::string_view clause);
   ExpressionPointer convert_for_column(ExpressionPointer value, const SqlColumn& column);
   ExpressionPointer make_default(const SqlTable& table, std::uint16_t column_index);
-  // Converts `value` to the base type of a CREATE DOMAIN, and checks its constraints.
-  ExpressionPointer apply_domain(ExpressionPointer value, const ParseTree& domain);
+  ExpressionPointer apply_domain(ExpressionPointer value, const ParseTree& domain) override;
   // Translates an expression of the catalog, which sees no name but those of `scope`.
   ExpressionPointer translate_stored_node(const ParseNode& node, NameScope& scope);
   ExpressionPointer translate_stored_text(const std::string& text, NameScope& scope);
@@ -56,7 +55,8 @@ class ExpressionTranslator : public TypeRules {
   // Also returns the argument of each output parameter.
   ExpressionPointer translate_procedure_call(const ParseNode& node,
                                              std::vector<ParseNode>& outputs);
-  ExpressionPointer translate_default_value(const RoutineParameter& parameter);
+  ExpressionPointer translate_default_value(const RoutineParameter& parameter,
+                                            DefinitionRecord* record = nullptr);
   // Returns true if `node` is the FuncCall of a function that returns a set.
   [[nodiscard]] bool is_set_function(const ParseNode& node) const;
 
@@ -90,16 +90,18 @@ class ExpressionTranslator : public TypeRules {
   [[nodiscard]] SubqueryPlanner& get_planner(std::string_view construct) const;
   ExpressionPointer translate_subquery(const ParseNode& node);
   [[nodiscard]] std::vector<RoutinePointer> find_routines(const ParseNode& node) const;
-  // Returns null if no routine of `candidates` accepts `arguments`.
-  ExpressionPointer call_routine(const std::vector<RoutinePointer>& candidates,
-                                 const NamedValues& arguments, bool is_procedure_call,
+  // `node` is the FuncCall. Returns null if no routine accepts `arguments`, or if a built-in
+  // function fits them at least as well.
+  ExpressionPointer call_routine(const ParseNode& node, const NamedValues& arguments,
+                                 bool is_procedure_call,
                                  std::vector<std::size_t>* output_indexes = nullptr);
-  NamedValues translate_arguments(const ParseNode& node);
+  NamedValues translate_arguments(const ParseNode& node, bool is_procedure_call = false);
   ExpressionPointer call_set_function(const std::string& name, ExpressionList arguments);
 
   // builtin_translator.cpp. These return null if no such function accepts the arguments.
   ExpressionPointer apply_builtin(const std::string& name, const ExpressionList& arguments);
   ExpressionPointer apply_scalar_function(const std::string& name, ExpressionList arguments);
+  ExpressionPointer apply_substring(const ExpressionList& arguments);
   ExpressionPointer apply_text_operator(const std::string& name, const ExpressionList& arguments);
   ExpressionPointer apply_formatting(const std::string& name, ExpressionList arguments);
   ExpressionPointer apply_array_function(const std::string& name, const ExpressionList& arguments);
@@ -123,7 +125,9 @@ class ExpressionTranslator : public TypeRules {
   ExpressionPointer translate_collection(const ParseNode& node, const std::string& name);
   ExpressionPointer translate_percentile(const ParseNode& node);
   // Returns the array of `value` for the rows with `filter`, in the order that `node` requests.
+  // DISTINCT compares `argument`, from which `value` is computed.
   ExpressionPointer collect_values(const ParseNode& node, const ExpressionPointer& value,
+                                   const ExpressionPointer& argument,
                                    const ExpressionPointer& filter,
                                    std::vector<Aggregate>& aggregates);
   ExpressionPointer translate_next_value(const ParseNode& argument);
@@ -147,6 +151,8 @@ class ExpressionTranslator : public TypeRules {
 ExpressionPointer make_record(const NamedValues& fields);
 // Precondition: `record` has a RowType.
 NamedValues list_fields(const ExpressionPointer& record);
+// Returns the parameter types of each built-in function `name` that is not polymorphic.
+std::vector<std::vector<SqlType>> list_builtin_signatures(std::string_view name);
 // Throws 42883. `kind` is "function" or "procedure".
 [[noreturn]] void throw_undefined_function(const std::string& name, const ExpressionList& arguments,
                                            std::string_view kind = "function");

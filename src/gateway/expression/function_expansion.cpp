@@ -76,11 +76,37 @@ ExpressionPointer expand_double_rounding(std::string_view name, const Expression
                         make_operator(Opcode::kMultiply, kFloat8, {value, zero}), result});
 }
 
+// Returns `value`, or fails if `is_valid` is false.
+ExpressionPointer require_condition(const ExpressionPointer& value,
+                                    const ExpressionPointer& is_valid) {
+  const ExpressionPointer is_accepted = make_operator(
+      Opcode::kToInt64, kInt8,
+      {make_operator(Opcode::kIsDistinct, kBool, {is_valid, make_literal(false, kBool)})});
+  return make_operator(Opcode::kIfElse, value->type,
+                       {make_operator(Opcode::kEqual, kBool,
+                                      {require_range(is_accepted, 1, 1), make_literal(1, kInt8)}),
+                        value, make_literal({}, value->type)});
+}
+
+ExpressionPointer expand_label_check(const ExpressionPointer& value, const EnumType& type) {
+  ExpressionList matches = {make_literal(false, kBool)};
+  for (const std::string& label : type.labels) {
+    matches.push_back(make_operator(Opcode::kEqual, kBool, {value, make_literal(label, kText)}));
+  }
+  return require_condition(value, reduce_operands(Opcode::kOr, kBool, matches));
+}
+
 ExpressionPointer expand_scalar_function(const SqlExpression& node) {
   const std::string_view name = get_scalar_function(node.index).name;
   const ExpressionList& operands = node.operands;
   if (name == "$interval_length") {
     return expand_interval(operands[0], true);
+  }
+  if (name == "$check_domain") {
+    return require_condition(operands[0], operands[1]);
+  }
+  if (name == "$check_label") {
+    return expand_label_check(operands[0], *operands[1]->type.enum_type);
   }
   if (name == "$time_of_day") {
     const ExpressionPointer start = make_literal(Timestamp(), kTimestamp);

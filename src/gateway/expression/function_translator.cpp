@@ -4,11 +4,10 @@
 
 #include <variant>
 
-#include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/sequence_mapping.h"
 #include "gateway/expression/expression_translator.h"
 #include "gateway/expression/scalar_functions.h"
 #include "gateway/expression/sort_keys.h"
-#include "gateway/routine/token_reader.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
 
@@ -16,6 +15,8 @@ namespace tessdb::gateway {
 namespace {
 
 using enum SqlTypeId;
+
+constexpr std::string_view kSequenceLimitExceeded = "2200H";
 
 struct FunctionSignature {
   [[nodiscard]] ExpressionPointer make_call(ExpressionList arguments) const {
@@ -116,46 +117,14 @@ SqlType get_aggregate_type(AggregateKind kind, SqlType argument) {
   return argument.get_category() == TypeCategory::kNumber ? argument.id : kUnknown;
 }
 
-struct SequenceReference {
-  std::string table;
-  std::string column;
-  SequenceOptions options;
-};
-
-std::string read_relation_literal(const ParseNode& node) {
-  if (node.get_type() != "A_Const" || !node["sval"]) {
-    throw_unsupported("the name of a sequence that is not a literal");
+SequenceMapping resolve_sequence(const ParseNode& node, SubqueryPlanner& planner) {
+  const std::string name = read_sequence_name(node);
+  std::optional<SequenceMapping> sequence = find_named_sequence(name, planner.get_schema());
+  if (!sequence) {
+    throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
   }
-  return get_unqualified_name(TokenReader(node.get_constant_text()).read_qualified_name());
-}
-
-// `node` names a sequence, or that of a serial column, as PostgreSQL would have named it.
-SequenceReference resolve_sequence(const ParseNode& node, SubqueryPlanner& planner) {
-  if (node.get_type() == "TypeCast") {
-    return resolve_sequence(node["arg"], planner);
-  }
-  const std::vector<ParseNode> arguments = node.get_list("args");
-  const std::string name = node.get_builtin_name("funcname") == "pg_get_serial_sequence" &&
-                                   arguments.size() == 2 && arguments[1].get_type() == "A_Const"
-                               ? fmt::format("{}_{}_seq", read_relation_literal(arguments[0]),
-                                             arguments[1].get_constant_text())
-                               : read_relation_literal(node);
-  const SchemaCache::TableMap& tables = planner.get_schema().get_tables();
-  if (const auto entry = tables.find(name); entry != tables.end()) {
-    const SequenceOptions options = get_sequence_options(entry->second->get_schema());
-    planner.record_sequence_use(entry->second);
-    return {name, entry->second->columns[0].name, options};
-  }
-  for (const auto& [table_name, table] : tables) {
-    for (const ColumnSchema& column : table->get_schema().columns) {
-      if (name.starts_with(table_name) && has_sequence(column) &&
-          name == fmt::format("{}_{}_seq", table_name, column.name)) {
-        planner.record_sequence_use(table);
-        return {table_name, column.name, {}};
-      }
-    }
-  }
-  throw SqlError(sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name);
+  planner.record_sequence_use(planner.get_schema().get_tables().at(sequence->table));
+  return *std::move(sequence);
 }
 
 }  // namespace
@@ -207,7 +176,7 @@ ExpressionPointer ExpressionTranslator::translate_function(const ParseNode& node
     throw_unsupported(fmt::format("the set-returning function {} within an expression", name));
   }
   const NamedValues arguments = translate_arguments(node);
-  ExpressionPointer result = call_routine(find_routines(node), arguments, false);
+  ExpressionPointer result = call_routine(node, arguments, false);
   if (result && result->type == kChar) {
     result = make_operator(Opcode::kTrimSpaces, kChar, {result});
   } else if (!result && name == "make_interval") {
@@ -305,7 +274,8 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
     throw_undefined_function(name, arguments);
   }
   if (name == "array_agg") {
-    return collect_values(node, resolve_unknown(arguments[0]), filter, *aggregates);
+    const ExpressionPointer value = resolve_unknown(arguments[0]);
+    return collect_values(node, value, value, filter, *aggregates);
   }
   const auto make_text = [](std::string_view text) { return make_literal(text, kText); };
   if (name == "string_agg") {
@@ -319,7 +289,7 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
         make_operator(Opcode::kNot, kBool, {make_operator(Opcode::kIsNull, kBool, {text})});
     return make_scalar_call(
         "$join_array",
-        {collect_values(node, text, make_operator(Opcode::kAnd, kBool, {filter, has_text}),
+        {collect_values(node, text, text, make_operator(Opcode::kAnd, kBool, {filter, has_text}),
                         *aggregates),
          make_operator(Opcode::kCoalesce, kText, {separator, make_text("")})});
   }
@@ -327,7 +297,12 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
                                                 {resolve_unknown(arguments.back())});
   ExpressionPointer element = make_operator(Opcode::kCoalesce, kText, {json, make_text("null")});
   if (is_object) {
-    const ExpressionPointer key = convert_type(arguments[0], kText, CastContext::kExplicit, name);
+    const ExpressionPointer key =
+        arguments[0]->type.get_category() == TypeCategory::kTime
+            ? apply_scalar_function(
+                  "btrim",
+                  {relabel_type(apply_function("to_json", {arguments[0]}), kText), make_text("\"")})
+            : convert_type(pad_text(arguments[0]), kText, CastContext::kExplicit, name);
     const ExpressionPointer has_key =
         make_operator(Opcode::kNot, kBool, {make_operator(Opcode::kIsNull, kBool, {key})});
     const ExpressionPointer checked_key =
@@ -338,7 +313,10 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
     element = make_scalar_call(
         "$join_texts", {make_text(" : "), apply_function("to_json", {checked_key}), element});
   }
-  const ExpressionPointer elements = collect_values(node, element, filter, *aggregates);
+  const ExpressionPointer argument = resolve_unknown(arguments[0]);
+  const bool is_ordered = !is_object && get_sort_value(argument)->type.is_comparable();
+  const ExpressionPointer elements =
+      collect_values(node, element, is_ordered ? argument : element, filter, *aggregates);
   ExpressionPointer text =
       make_scalar_call("$join_texts", {make_text(""), make_text(is_object ? "{ " : "["),
                                        make_scalar_call("$join_array", {elements, make_text(", ")}),
@@ -368,13 +346,14 @@ ExpressionPointer ExpressionTranslator::translate_percentile(const ParseNode& no
   for (ExpressionPointer& argument : arguments) {
     argument = convert_type(argument, kFloat8, CastContext::kImplicit, "percentile_cont");
   }
-  return make_scalar_call(
-      "$percentile",
-      {collect_values(node, arguments[1], make_literal(true, kBool), *aggregates), arguments[0]});
+  return make_scalar_call("$percentile", {collect_values(node, arguments[1], arguments[1],
+                                                         make_literal(true, kBool), *aggregates),
+                                          arguments[0]});
 }
 
 ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
                                                        const ExpressionPointer& value,
+                                                       const ExpressionPointer& argument,
                                                        const ExpressionPointer& filter,
                                                        std::vector<Aggregate>& aggregates) {
   if (!value->type.is_storable()) {
@@ -392,7 +371,7 @@ ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
   const bool is_distinct = static_cast<bool>(node["agg_distinct"]);
   if (is_distinct) {
     keys.push_back({fields.size()});
-    fields.push_back(get_sort_value(value));
+    fields.push_back(get_sort_value(argument));
   }
   const ExpressionPointer record =
       make_operator(Opcode::kIfElse, kBytea,
@@ -403,29 +382,26 @@ ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
   }
   aggregates_ = &aggregates;
   return relabel_type(
-      make_scalar_call("$sort_records",
-                       {add_aggregate(AggregateKind::kArray, is_distinct, record, "array_agg"),
-                        make_literal(Bytes{encode_to_string(keys)}, kBytea)}),
-      {value->type.id, true});
+      make_scalar_call(
+          "$sort_records",
+          {add_aggregate(AggregateKind::kArray, is_distinct, record, "array_agg"),
+           make_literal(Bytes{encode_to_string(keys)}, kBytea), make_literal(is_distinct, kBool)}),
+      value->type.get_array_type());
 }
 
 ExpressionPointer ExpressionTranslator::translate_set_value(const std::vector<ParseNode>& nodes) {
-  const auto [table, column, options] = resolve_sequence(nodes[0], get_planner("setval"));
-  if (options.increment != 1) {
-    throw_unsupported("setval of a sequence with an INCREMENT");
-  }
+  const SequenceMapping sequence = resolve_sequence(nodes[0], get_planner("setval"));
   const ExpressionPointer value =
       convert_type(translate_node(nodes[1]), kInt8, CastContext::kImplicit, "setval");
   const ExpressionPointer is_used =
       nodes.size() == 3 ? translate_predicate(nodes[2], "setval") : make_literal(true, kBool);
-  const ExpressionPointer number = make_operator(
-      Opcode::kAdd, kInt8,
-      {make_operator(Opcode::kSubtract, kInt8, {value, make_literal(options.start, kInt8)}),
-       make_operator(Opcode::kToInt64, kInt8, {is_used})});
-  return make_session_call(
-      SessionFunction::kAdvanceSequence, kInt8,
-      {make_function(SqlFunction::kMakeRecord, kRecord,
-                     {make_literal(table, kText), make_literal(column, kText), number, value})});
+  const ExpressionPointer number =
+      make_scalar_call("$sequence_counter",
+                       {make_literal(Bytes{encode_to_string(sequence)}, kBytea), value, is_used});
+  return make_session_call(SessionFunction::kAdvanceSequence, kInt8,
+                           {make_function(SqlFunction::kMakeRecord, kRecord,
+                                          {make_literal(sequence.table, kText),
+                                           make_literal(sequence.column, kText), number, value})});
 }
 
 ExpressionPointer ExpressionTranslator::translate_next_value(const ParseNode& argument) {
@@ -434,10 +410,23 @@ ExpressionPointer ExpressionTranslator::translate_next_value(const ParseNode& ar
       SqlFunction::kNextValue, kInt8, {make_literal(table, kText), make_literal(column, kText)});
   const ExpressionPointer step_count =
       make_operator(Opcode::kSubtract, kInt8, {number, make_literal(1, kInt8)});
-  return make_operator(Opcode::kAdd, kInt8,
-                       {make_operator(Opcode::kMultiply, kInt8,
-                                      {step_count, make_literal(options.increment, kInt8)}),
-                        make_literal(options.start, kInt8)});
+  ExpressionPointer value =
+      make_operator(Opcode::kAdd, kInt8,
+                    {make_operator(Opcode::kMultiply, kInt8,
+                                   {step_count, make_literal(options.increment, kInt8)}),
+                     make_literal(options.start, kInt8)});
+  if (options.maximum == INT64_MAX) {
+    return value;
+  }
+  const ExpressionPointer is_in_range =
+      make_operator(Opcode::kLessOrEqual, kBool, {value, make_literal(options.maximum, kInt8)});
+  const std::string message = fmt::format("nextval: reached maximum value of sequence \"{}\" ({})",
+                                          read_sequence_name(argument), options.maximum);
+  return relabel_type(
+      make_scalar_call("$check_domain",
+                       {value, is_in_range, make_literal(kSequenceLimitExceeded, kText),
+                        make_literal(message, kText)}),
+      kInt8);
 }
 
 ExpressionPointer ExpressionTranslator::add_aggregate(AggregateKind kind, bool is_distinct,

@@ -25,6 +25,8 @@ Value select_json_child(const ScalarCall& call) {
   } else if (const std::int64_t index = call.get_integer(1), size = std::ssize(value.children);
              value.kind == JsonValue::Kind::kArray && index >= -size && index < size) {
     child = &value.children[index < 0 ? size + index : index];
+  } else if (value.kind < JsonValue::Kind::kArray && (index == 0 || index == -1)) {
+    child = &value;  // PostgreSQL stores a scalar as an array of one element.
   }
   if (child == nullptr ||
       (kReturnsText && child->kind == JsonValue::Kind::kLiteral && child->text == "null")) {

@@ -39,8 +39,10 @@ std::optional<T> find_operator(const std::pair<std::string_view, T> (&operators)
 }
 
 [[noreturn]] void throw_undefined_operator(std::string_view name, SqlType left, SqlType right) {
-  throw SqlError(sqlstate::kUndefinedFunction, "operator does not exist: {} {} {}",
+  SqlError error(sqlstate::kUndefinedFunction, "operator does not exist: {} {} {}",
                  to_string(left.strip_modifier()), name, to_string(right.strip_modifier()));
+  error.may_be_unsupported = true;
+  throw std::move(error);
 }
 
 [[noreturn]] void throw_unsupported_operator(std::string_view name, SqlType left, SqlType right) {
@@ -68,6 +70,9 @@ ExpressionPointer TypeRules::convert_operand(ExpressionPointer value, SqlType ty
 
 SqlType TypeRules::choose_operand_type(std::string_view name, SqlType left, SqlType right) {
   const std::optional<SqlType> type = find_common_type(left, right);
+  if (!type && std::minmax({left.id, right.id}) == std::pair(kTimeOfDay, kInterval)) {
+    throw_unsupported_operator(name, left, right);
+  }
   if (!type) {
     throw_undefined_operator(name, left, right);
   }
@@ -225,7 +230,7 @@ ExpressionPointer TypeRules::compare_arrays(std::string_view name, ExpressionPoi
     if ((*operand)->type != kUnknown && (*operand)->type.strip_modifier() != type) {
       throw_undefined_operator(name, left->type, right->type);
     }
-    *operand = convert_operand(*operand, type);
+    *operand = trim_elements(convert_operand(*operand, type));
   }
   if (!SqlType(type.id).is_comparable()) {
     throw_unsupported_operator(name, type, type);
@@ -309,6 +314,14 @@ ExpressionPointer TypeRules::apply_like(std::string_view name, const ExpressionP
 
 ExpressionPointer TypeRules::concatenate_arrays(ExpressionPointer left, ExpressionPointer right) {
   const SqlType element_type = choose_operand_type("||", left->type.id, right->type.id);
+  const auto get_enum = [](const SqlType& type) {
+    return type.is_array ? type.element_enum_type : type.enum_type;
+  };
+  SqlType result_type(element_type.id, true);
+  if ((get_enum(left->type) || left->type == kUnknown) &&
+      (get_enum(right->type) || right->type == kUnknown)) {
+    result_type.element_enum_type = get_enum((left->type == kUnknown ? right : left)->type);
+  }
   ExpressionList arrays = {std::move(left), std::move(right)};
   for (ExpressionPointer& array : arrays) {
     array = array->type.is_array || array->type == kUnknown
@@ -316,8 +329,7 @@ ExpressionPointer TypeRules::concatenate_arrays(ExpressionPointer left, Expressi
                 : make_function(SqlFunction::kMakeArray, {element_type.id, true},
                                 {convert_operand(array, element_type)});
   }
-  return relabel_type(make_scalar_call("$concatenate_arrays", std::move(arrays)),
-                      {element_type.id, true});
+  return relabel_type(make_scalar_call("$concatenate_arrays", std::move(arrays)), result_type);
 }
 
 ExpressionPointer TypeRules::apply_concatenation(ExpressionPointer left, ExpressionPointer right) {
@@ -361,9 +373,9 @@ ExpressionPointer TypeRules::test_membership(ExpressionPointer value, Expression
   SqlTypeId type = choose_operand_type("=", value->type, array->type.id).id;
   // There is no operator for varchar.
   type = type == kVarchar && array->type == kUnknown ? kText : type;
-  return make_function(
-      SqlFunction::kIsElement, kBool,
-      {convert_operand(std::move(value), type), convert_operand(std::move(array), {type, true})});
+  return make_function(SqlFunction::kIsElement, kBool,
+                       {convert_operand(std::move(value), type),
+                        trim_elements(convert_operand(std::move(array), {type, true}))});
 }
 
 }  // namespace tessdb::gateway

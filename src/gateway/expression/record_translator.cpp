@@ -38,7 +38,7 @@ ExpressionPointer make_record(const NamedValues& fields) {
   RowType row_type;
   ExpressionList values;
   for (const auto& [name, value] : fields) {
-    row_type.fields.push_back({name, value->type});
+    row_type.fields.emplace_back(OutputColumn{name, value->type}).type.domain = nullptr;
     values.push_back(restore_padding(value));
   }
   return make_function(SqlFunction::kMakeRecord, SqlType(std::move(row_type)), std::move(values));
@@ -174,9 +174,10 @@ ExpressionPointer ExpressionTranslator::apply_indirections(
       throw SqlError(sqlstate::kDatatypeMismatch, "cannot subscript type {}",
                      to_string(value->type));
     } else {
-      value = make_function(SqlFunction::kGetElement, value->type.id,
-                            {value, convert_type(translate_node(indirection["uidx"]), kInt4,
-                                                 CastContext::kAssignment, "array subscript")});
+      value = make_function(
+          SqlFunction::kGetElement, value->type.get_element_type(),
+          {trim_elements(value), convert_type(translate_node(indirection["uidx"]), kInt4,
+                                              CastContext::kAssignment, "array subscript")});
     }
   }
   return value;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "engine/program/decimal.h"
+#include "gateway/catalog/sequence_mapping.h"
 #include "gateway/expression/sort_keys.h"
 #include "gateway/types/array_value.h"
 #include "security/crypto.h"
@@ -103,7 +104,8 @@ Value list_distinct_elements(const ScalarCall& call) {
   return make_array(elements);
 }
 
-// Orders an array of records by the encoded SortKeys, and returns the first field of each.
+// Orders an array of records by the encoded SortKeys, and returns the first field of each. With
+// the third argument, it keeps one of the records whose keys are equal.
 Value sort_records(const ScalarCall& call) {
   const auto keys = decode<std::vector<SortKey>>(call.get_text(1)).value();
   std::vector<Value> elements = list_elements(call.arguments[0]);
@@ -112,6 +114,13 @@ Value sort_records(const ScalarCall& call) {
   std::ranges::stable_sort(records, [&](const auto& left, const auto& right) {
     return is_ordered_before(keys, left, right);
   });
+  if (call.arguments[2].get_bool()) {
+    const auto duplicates = std::ranges::unique(records, [&](const auto& left, const auto& right) {
+      return !is_ordered_before(keys, left, right) && !is_ordered_before(keys, right, left);
+    });
+    records.erase(duplicates.begin(), duplicates.end());
+    elements.resize(records.size());
+  }
   std::ranges::transform(records, elements.begin(), [](const auto& record) { return record[0]; });
   return make_array(elements);
 }
@@ -198,6 +207,13 @@ Value check_domain_value(const ScalarCall& call) {
   return call.arguments[0];
 }
 
+// The arguments are a SequenceMapping and the last two of setval.
+Value compute_sequence_counter(const ScalarCall& call) {
+  return decode<SequenceMapping>(call.get_text(0))
+      .value()
+      .get_assigned_counter(call.get_integer(1), call.arguments[2].get_bool());
+}
+
 std::vector<ScalarFunction> list_all_scalar_functions() {
   std::vector<ScalarFunction> functions = {
       {"round", kNumeric, {kNumeric, kInt4}, round_numeric<false>},
@@ -213,6 +229,14 @@ std::vector<ScalarFunction> list_all_scalar_functions() {
       {"power", kNumeric, {kNumeric, kNumeric}, compute_numeric_power},
       {"sqrt", kFloat8, {kFloat8}, compute_square_root},
       {"pg_table_is_visible", kBool, {kInt8}, [](const ScalarCall&) { return Value(true); }, false},
+      {"current_schemas",
+       {kText, true},
+       {kBool},
+       [](const ScalarCall& call) {
+         return call.arguments[0].get_bool() ? make_array({"pg_catalog", "public"})
+                                             : make_array({"public"});
+       },
+       false},
       // No session can be listening.
       {"pg_notify",
        kVoid,
@@ -236,6 +260,7 @@ std::vector<ScalarFunction> list_all_scalar_functions() {
       {"$distinct_elements", kUnknown, {}, list_distinct_elements, false},
       {"$sort_records", kUnknown, {}, sort_records, false},
       {"$check_label", kText, {}, check_label},
+      {"$sequence_counter", kInt8, {}, compute_sequence_counter},
   };
   std::ranges::move(list_array_functions(), std::back_inserter(functions));
   std::ranges::move(list_number_formats(), std::back_inserter(functions));

@@ -118,7 +118,7 @@ ExpressionPointer make_session_call(SessionFunction function, SqlType type,
 ExpressionPointer make_call(std::shared_ptr<const RowFunction> function, CallMode mode,
                             ExpressionList arguments) {
   const SqlType type = mode == CallMode::kExists  ? SqlTypeId::kBool
-                       : mode == CallMode::kArray ? SqlType(function->columns[0].type.id, true)
+                       : mode == CallMode::kArray ? function->columns[0].type.get_array_type()
                                                   : function->columns[0].type;
   return make_node({.kind = Kind::kFunction,
                     .type = type,
@@ -154,7 +154,8 @@ ExpressionPointer make_cast(ExpressionPointer value, SqlType type) {
 }
 
 ExpressionPointer relabel_type(const ExpressionPointer& value, SqlType type) {
-  if (value->type == type && value->type.enum_type == type.enum_type) {
+  if (value->type == type && value->type.enum_type == type.enum_type &&
+      value->type.element_enum_type == type.element_enum_type) {
     return value;
   }
   auto copy = std::make_shared<SqlExpression>(*value);

@@ -7,6 +7,7 @@
 #include "gateway/catalog/column_annotations.h"
 #include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
+#include "gateway/types/array_value.h"
 #include "gateway/types/datetime.h"
 #include "gateway/types/value_format.h"
 
@@ -85,12 +86,32 @@ ExpressionPointer convert_cast_of_now(const SqlExpression& expression) {
   return type == SqlTypeId::kDate ? make_cast(time, type) : time;
 }
 
+// pg_dump writes each IN list as `= ANY (ARRAY[...])`. Returns null for any other expression.
+ExpressionPointer convert_membership_test(const SqlExpression& expression) {
+  constexpr std::size_t kMaxElementCount = 256;
+  if (!expression.is_function(SqlFunction::kIsElement) || !is_immutable(*expression.operands[1])) {
+    return nullptr;
+  }
+  const Value array = evaluate_immutable(*expression.operands[1]);
+  ExpressionList matches;
+  for (Value& element : list_elements(array)) {
+    const ExpressionPointer& value = expression.operands[0];
+    matches.push_back(make_operator(Opcode::kEqual, SqlTypeId::kBool,
+                                    {value, make_literal(std::move(element), value->type)}));
+  }
+  return matches.empty() || matches.size() > kMaxElementCount
+             ? nullptr
+             : reduce_operands(Opcode::kOr, SqlTypeId::kBool, matches);
+}
+
 void append_nodes(const SqlExpression& expression, std::string_view subject,
                   std::vector<ExpressionNode>& nodes) {
   if (is_immutable(expression)) {
     nodes.push_back({Opcode::kLiteral, 0, evaluate_immutable(expression)});
   } else if (const ExpressionPointer time = convert_cast_of_now(expression)) {
     append_nodes(*time, subject, nodes);
+  } else if (const ExpressionPointer test = convert_membership_test(expression)) {
+    append_nodes(*test, subject, nodes);
   } else if (is_zone_conversion(expression)) {
     append_nodes(*expression.operands[0], subject, nodes);
     nodes.push_back(

@@ -125,7 +125,12 @@ Value select_text_part(const ScalarCall& call) {
 }
 
 Value split_into_array(const ScalarCall& call) {
-  const std::vector<std::string_view> parts = split_text(call.get_text(0), call.get_text(1));
+  if (call.arguments[0].is_null()) {
+    return {};
+  }
+  const std::vector<std::string_view> parts = call.arguments[1].is_null()
+                                                  ? split_characters(call.get_text(0))
+                                                  : split_text(call.get_text(0), call.get_text(1));
   return make_array(call.get_text(0).empty() ? std::vector<Value>()
                                              : std::vector<Value>(parts.begin(), parts.end()));
 }
@@ -267,7 +272,7 @@ std::vector<ScalarFunction> list_text_functions() {
       {"replace", kText, {kText, kText, kText}, replace_text},
       {"translate", kText, {kText, kText, kText}, translate_characters, false},
       {"split_part", kText, {kText, kText, kInt4}, select_text_part},
-      {"string_to_array", {kText, true}, {kText, kText}, split_into_array, false},
+      {"string_to_array", {kText, true}, {kText, kText}, split_into_array, false, true},
       {"lpad", kText, {kText, kInt4}, pad_to_length<true>},
       {"lpad", kText, {kText, kInt4, kText}, pad_to_length<true>},
       {"rpad", kText, {kText, kInt4}, pad_to_length<false>},

@@ -1,7 +1,11 @@
 #include "gateway/expression/type_rules.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <map>
 
+#include "gateway/expression/expression_translator.h"
 #include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/value_format.h"
@@ -31,6 +35,11 @@ ExpressionPointer convert_number(ExpressionPointer value, SqlType target) {
     return make_function(SqlFunction::kRealToNumeric, target, {std::move(value)});
   }
   return make_cast(std::move(value), target);
+}
+
+bool has_current_time_word(std::string_view text) {
+  const std::string lower_case = absl::AsciiStrToLower(std::string(text));
+  return absl::StrContains(lower_case, "now") || absl::StrContains(lower_case, "today");
 }
 
 bool has_implicit_cast(const SqlType& source, const SqlType& target) {
@@ -91,9 +100,33 @@ std::optional<SqlType> TypeRules::find_common_type(SqlType left, SqlType right) 
     return std::nullopt;
   }
   if (left.id == kRecord) {
-    return left.row_type ? left : right;
+    return find_common_row_type(left, right);
+  }
+  if (left == right && right.enum_type && !left.enum_type) {
+    return right;
   }
   return left == right ? left : SqlType(std::max(left.id, right.id), left.is_array);
+}
+
+// PostgreSQL keeps the fields of each anonymous row, so they must not be rounded to another row's.
+SqlType TypeRules::find_common_row_type(const SqlType& left, const SqlType& right) {
+  const auto is_anonymous = [](const SqlType& type) { return type.row_type->name == "record"; };
+  if (!left.row_type || !right.row_type) {
+    return left.row_type ? left : right;
+  }
+  if (!is_anonymous(left) || left.row_type->fields.size() != right.row_type->fields.size()) {
+    return left;
+  }
+  if (!is_anonymous(right) || left == right) {
+    return right;
+  }
+  RowType common = *left.row_type;
+  for (std::size_t index = 0; index < common.fields.size(); ++index) {
+    SqlType& type = common.fields[index].type;
+    type = find_common_type(type, right.row_type->fields[index].type).value_or(type);
+    type.domain = nullptr;
+  }
+  return SqlType(std::move(common));
 }
 
 std::optional<SqlType> TypeRules::find_list_type(SqlType earlier, SqlType next) {
@@ -114,17 +147,19 @@ ExpressionPointer TypeRules::convert_type(ExpressionPointer value, SqlType targe
   }
   const SqlType source = value->type;
   if (source == target) {
-    return source.enum_type ? relabel_type(value, target) : value;
+    return source.enum_type || source.element_enum_type ? relabel_type(value, target) : value;
   }
   if (source.strip_modifier() != target.strip_modifier()) {
     value = convert_base_type(std::move(value), target.strip_modifier(), context);
   }
   if (!value) {
-    throw context == CastContext::kExplicit
-        ? SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", to_string(source),
-                   to_string(target))
-        : SqlError(sqlstate::kDatatypeMismatch, "{} must be of type {}, not {}", subject,
-                   to_string(target), to_string(source));
+    SqlError error = context == CastContext::kExplicit
+                         ? SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}",
+                                    to_string(source), to_string(target))
+                         : SqlError(sqlstate::kDatatypeMismatch, "{} must be of type {}, not {}",
+                                    subject, to_string(target), to_string(source));
+    error.may_be_unsupported = context == CastContext::kExplicit;
+    throw std::move(error);
   }
   if (target.precision) {
     if (context == CastContext::kExplicit && target.get_category() == TypeCategory::kString) {
@@ -138,13 +173,35 @@ ExpressionPointer TypeRules::convert_type(ExpressionPointer value, SqlType targe
                                                  : relabel_type(value, target);
 }
 
+ExpressionPointer TypeRules::convert_to_declared_type(ExpressionPointer value,
+                                                      const SqlType& target, CastContext context,
+                                                      std::string_view subject) {
+  value = convert_type(std::move(value), target, context, subject);
+  return target.domain ? apply_domain(std::move(value), *target.domain->definition) : value;
+}
+
+ExpressionPointer TypeRules::convert_unless_null(ExpressionPointer value, const SqlType& target,
+                                                 CastContext context, std::string_view subject) {
+  ExpressionPointer result = convert_to_declared_type(value, target, context, subject);
+  return !target.domain || value->kind == SqlExpression::Kind::kLiteral
+             ? result
+             : make_operator(Opcode::kIfElse, target,
+                             {make_operator(Opcode::kIsNull, kBool, {std::move(value)}),
+                              make_literal({}, target), std::move(result)});
+}
+
+ExpressionPointer TypeRules::apply_domain(ExpressionPointer value, const ParseTree& domain) {
+  NameScope scope;
+  return ExpressionTranslator(context_, scope).apply_domain(std::move(value), domain);
+}
+
 // The cluster cannot evaluate $check_label, so a column has a CHECK for the values of others.
 ExpressionPointer TypeRules::convert_to_enum(ExpressionPointer value, const SqlType& target,
                                              CastContext context, std::string_view subject) {
   if (value->type.enum_type && value->type.enum_type->name == target.enum_type->name) {
     return value;
   }
-  const bool is_checked = context == CastContext::kExplicit || value->type == kUnknown;
+  const bool is_checked = context != CastContext::kAssignment || value->type == kUnknown;
   value = convert_type(std::move(value), kText, context, subject);
   if (value->kind != SqlExpression::Kind::kLiteral) {
     value =
@@ -200,6 +257,12 @@ ExpressionPointer TypeRules::convert_base_type(ExpressionPointer value, SqlType 
            : category == TypeCategory::kTime ? convert_time(std::move(value), target)
                                              : value;
   }
+  if (source.is_array && target.is_array &&
+      ((target.get_info().category == TypeCategory::kString && context != CastContext::kImplicit &&
+        context != CastContext::kVariable) ||
+       (source.get_info().category == TypeCategory::kString && is_explicit))) {
+    throw_unsupported(fmt::format("a cast from {} to {}", to_string(source), to_string(target)));
+  }
   if (target == kTimeOfDay && (source == kTimestamp || source == kTimestampTz) &&
       context != CastContext::kImplicit) {
     return make_scalar_call("$time_of_day", {convert_time_zone(std::move(value), kTimestamp)});
@@ -252,8 +315,8 @@ ExpressionPointer TypeRules::convert_record(const ExpressionPointer& value, cons
     if (field_value->kind == SqlExpression::Kind::kLiteral && field_value->type == kText) {
       field_value = relabel_type(field_value, kUnknown);
     }
-    fields.push_back(convert_type(field_value, field.type,
-                                  std::max(context, CastContext::kAssignment), field.name));
+    fields.push_back(convert_unless_null(field_value, field.type,
+                                         std::max(context, CastContext::kAssignment), field.name));
   }
   ExpressionPointer record = make_function(SqlFunction::kMakeRecord, target, std::move(fields));
   return is_constructor ? record
@@ -293,12 +356,15 @@ ExpressionPointer TypeRules::assign_type(const ExpressionPointer& value, SqlType
   if (value->value.is_null()) {
     return make_literal({}, target);
   }
-  // Each of the words now, today, tomorrow and yesterday has one of these letters.
-  context_.has_current_time_literal |=
-      target.get_info().category == TypeCategory::kTime &&
-      value->value.get_string().find_first_of("wWdD") != std::string_view::npos;
-  ExpressionPointer literal =
-      make_literal(parse_text_value(target, value->value.get_string(), context_.time), target);
+  const std::string_view text = value->value.get_string();
+  ExpressionPointer literal = make_literal(parse_text_value(target, text, context_.time), target);
+  if (target.get_info().category == TypeCategory::kTime) {
+    context_.has_current_time_literal |= has_current_time_word(text);
+    if (context_.definition != nullptr && value->index != 0) {
+      context_.definition->time_literals.emplace(value->index,
+                                                 format_output(target, literal->value, {}));
+    }
+  }
   return target.id != kChar ? literal
          : target.is_array  ? make_function(SqlFunction::kCastArray, target, {std::move(literal)})
                             : trim_spaces(std::move(literal));
@@ -342,7 +408,19 @@ ExpressionPointer pad_text(const ExpressionPointer& value) {
              : restore_padding(value);
 }
 
+ExpressionPointer trim_elements(const ExpressionPointer& array) {
+  return array->type.id != kChar || array->is_function(SqlFunction::kCastArray) ||
+                 array->is_function(SqlFunction::kMakeArray)
+             ? array
+             : make_function(SqlFunction::kCastArray, array->type, {array});
+}
+
 ExpressionPointer restore_padding(const ExpressionPointer& value) {
+  if (value->type.id == kChar && value->is_function(SqlFunction::kMakeArray)) {
+    ExpressionList elements(value->operands.size());
+    std::ranges::transform(value->operands, elements.begin(), pad_text);
+    return replace_operands(*value, std::move(elements));
+  }
   if (value->type != kChar || value->kind != SqlExpression::Kind::kOperator) {
     return value;
   }

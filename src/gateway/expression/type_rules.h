@@ -6,6 +6,8 @@
 
 #include "gateway/expression/sql_expression.h"
 #include "gateway/expression/variable_names.h"
+#include "gateway/parser/parse_tree.h"
+#include "gateway/routine/definition_record.h"
 #include "gateway/types/time_zone.h"
 
 namespace tessdb::gateway {
@@ -19,6 +21,20 @@ enum class CastContext : std::uint8_t {
 
 // What the translation of one statement depends on and infers.
 struct TranslationContext {
+  void record_object_use(std::string name) const {
+    if (definition != nullptr) {
+      definition->used_objects.insert(std::move(name));
+    }
+  }
+  // Within a view, removes the `columns` that `relation` has got since the view was created.
+  template <typename Column>
+  void hide_later_columns(const std::string& relation, std::vector<Column>& columns) const {
+    if (column_counts != nullptr) {
+      const std::size_t count = column_counts->try_emplace(relation, columns.size()).first->second;
+      columns.resize(std::min(columns.size(), count));
+    }
+  }
+
   FormatContext time;  // For literals.
   // The expressions may assume that the time zone is UTC, so the cluster can evaluate more of them.
   bool assumes_utc = true;
@@ -28,18 +44,30 @@ struct TranslationContext {
   const VariableNames* variables = nullptr;
   VariableNames::Scope variable_scope = 0;
   std::set<std::uint32_t>* used_parameters = nullptr;  // Receives their indexes.
-  bool uses_system_view = false;          // Those have only some of PostgreSQL's columns.
-  bool has_current_time_literal = false;  // Such as 'now' or 'today'.
+  bool uses_system_view = false;           // Those have only some of PostgreSQL's columns.
+  bool has_current_time_literal = false;   // Such as 'now' or 'today'.
+  DefinitionRecord* definition = nullptr;  // Null unless the statement is a stored definition.
+  ColumnCounts* column_counts = nullptr;   // Of the innermost view, if there is one.
 };
 
 // The members are defined in type_rules.cpp and operator_rules.cpp.
 class TypeRules {
  public:
   explicit TypeRules(TranslationContext& context) : context_(context) {}
+  virtual ~TypeRules() = default;
 
   // `subject` names the value in a 42804 error.
   ExpressionPointer convert_type(ExpressionPointer value, SqlType target, CastContext context,
                                  std::string_view subject);
+  // Likewise for a variable, a field or a parameter, whose type may be a domain.
+  ExpressionPointer convert_to_declared_type(ExpressionPointer value, const SqlType& target,
+                                             CastContext context, std::string_view subject);
+  // Likewise, but a null that no literal denotes is not checked. It may be that of a missing row,
+  // or of a variable of the same domain that has no value yet.
+  ExpressionPointer convert_unless_null(ExpressionPointer value, const SqlType& target,
+                                        CastContext context, std::string_view subject);
+  // Converts `value` to the base type of a CREATE DOMAIN, and checks its constraints.
+  virtual ExpressionPointer apply_domain(ExpressionPointer value, const ParseTree& domain);
   // Gives a value of unknown type the type text.
   ExpressionPointer resolve_unknown(const ExpressionPointer& value);
   // Converts the branches of `construct`, such as "COALESCE", to their common type and returns it.
@@ -64,6 +92,7 @@ class TypeRules {
   // Likewise for a list, such as that of IN or COALESCE, whose earlier items have the type
   // `earlier`.
   static std::optional<SqlType> find_list_type(SqlType earlier, SqlType next);
+  static SqlType find_common_row_type(const SqlType& left, const SqlType& right);
   ExpressionPointer convert_time_zone(ExpressionPointer value, SqlType target) const;
 
   TranslationContext& context_;
@@ -103,5 +132,7 @@ ExpressionPointer get_sort_value(const ExpressionPointer& value);
 ExpressionPointer restore_padding(const ExpressionPointer& value);
 // Returns the expression that has them in either case.
 ExpressionPointer pad_text(const ExpressionPointer& value);
+// Removes them from the elements of an array of char, and returns any other `array` as it is.
+ExpressionPointer trim_elements(const ExpressionPointer& array);
 
 }  // namespace tessdb::gateway

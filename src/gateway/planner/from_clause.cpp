@@ -1,5 +1,6 @@
 #include "gateway/planner/from_clause.h"
 
+#include "gateway/catalog/column_annotations.h"
 #include "gateway/catalog/system_views.h"
 #include "gateway/expression/row_function.h"
 #include "gateway/expression/scalar_functions.h"
@@ -85,6 +86,9 @@ SourceSet FromClause::allocate_source() {
 
 TableReference FromClause::open_table(const ParseNode& relation) {
   SqlTablePointer table = state_.plan.tables.emplace_back(state_.schema.resolve_table(relation));
+  if (is_sequence(table->get_schema())) {
+    throw_unsupported(fmt::format("access to the sequence \"{}\" as a table", table->get_name()));
+  }
   const std::size_t offset = scope_.allocate_entries(table->columns.size());
   return {std::move(table), allocate_source(), offset};
 }
@@ -94,6 +98,7 @@ void FromClause::declare_table(const TableReference& table, const ParseNode& rel
   for (const std::uint16_t index : table.table->visible_columns) {
     columns.push_back({table.table->columns[index].name, table.reference_value(index)});
   }
+  state_.context.hide_later_columns(table.table->get_real_name(), columns);
   scope_.add_relation(get_alias(relation), std::move(columns));
 }
 
@@ -183,7 +188,10 @@ void FromClause::add_item(const ParseNode& node, bool is_outer) {
     return scope_.add_relation(get_alias(node), add_view(*definition, false));
   }
   if (const std::string* definition = state_.schema.find_view(get_relation_name(node))) {
-    return scope_.add_relation(get_alias(node), add_view(*definition, !is_outer));
+    NamedValues columns = add_view(*definition, !is_outer);
+    state_.context.record_object_use(get_view_object_name(get_relation_name(node)));
+    state_.context.hide_later_columns(get_relation_name(node), columns);
+    return scope_.add_relation(get_alias(node), std::move(columns));
   }
   add_table(node);
 }

@@ -159,6 +159,8 @@ std::shared_ptr<const Plan> PlanningState::plan_view(const ParseNode& select) co
   check_memory_growth();
   auto view_plan = std::make_shared<Plan>();
   TranslationContext view_context{context.time, context.assumes_utc};
+  view_context.definition = context.definition;
+  view_context.column_counts = context.column_counts;
   PlanningState state(schema, view_context, policy, *view_plan);
   state.depth_ = depth_;
   state.initial_view_depth = state.view_depth = view_depth;

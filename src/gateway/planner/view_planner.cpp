@@ -51,9 +51,15 @@ NamedValues FromClause::add_view(const std::string& definition, bool may_merge) 
   NameScope hidden_names;
   scope_.swap_names(hidden_names);
   ++state_.view_depth;
-  const absl::Cleanup restore_names = [&, variables =
-                                              std::exchange(state_.context.variables, nullptr)] {
-    state_.context.variables = variables;
+  ColumnCounts column_counts = read_column_counts(definition);
+  TranslationContext& context = state_.context;
+  const absl::Cleanup restore_names = [&, variables = std::exchange(context.variables, nullptr),
+                                       record = std::exchange(context.definition, nullptr),
+                                       counts =
+                                           std::exchange(context.column_counts, &column_counts)] {
+    context.variables = variables;
+    context.definition = record;
+    context.column_counts = counts;
     --state_.view_depth;
     scope_.swap_names(hidden_names);
   };

@@ -5,6 +5,7 @@
 #include "engine/program/time_zone_marker.h"
 #include "gateway/catalog/column_annotations.h"
 #include "gateway/catalog/foreign_keys.h"
+#include "gateway/catalog/sequence_mapping.h"
 #include "gateway/expression/function_expansion.h"
 #include "gateway/expression/row_function.h"
 #include "gateway/memory_growth.h"
@@ -158,7 +159,7 @@ void QueryPlanner::plan_copy_from(const ParseNode& statement) {
     const SqlType type = table.columns[column_index].type;
     types.push_back(type.get_category() == TypeCategory::kString ? SqlTypeId::kText
                                                                  : SqlType(type.id, type.is_array));
-    if (type.is_integer() && has_sequence(table.get_schema().columns[column_index])) {
+    if (find_column_sequence(table, column_index, state_.schema)) {
       state_.plan.copied_sequences.push_back({table.columns[column_index].name, values.size()});
     }
     values.push_back(

@@ -4,67 +4,12 @@
 
 #include "gateway/catalog/table_definition.h"
 #include "gateway/catalog/triggers.h"
-#include "gateway/planner/from_clause.h"
-#include "gateway/planner/planning_state.h"
-#include "gateway/routine/prepared_query.h"
+#include "gateway/routine/definition_analysis.h"
 #include "gateway/routine/token_reader.h"
+#include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
 namespace {
-
-void visit_queries(const StatementList& statements,
-                   absl::FunctionRef<void(const RoutineQuery&)> visit) {
-  for (const RoutineStatement& statement : statements) {
-    if (!statement.query.sql.empty() || statement.query.node) {
-      visit(statement.query);
-    }
-    visit_queries(statement.head, visit);
-    visit_queries(statement.body, visit);
-    for (const ExceptionHandler& handler : statement.handlers) {
-      visit_queries(handler.body, visit);
-    }
-  }
-}
-
-// As in PostgreSQL, only the syntax of PL/pgSQL is checked, so its tables need not exist yet.
-void check_routine(const RoutinePointer& routine, const SchemaCache& schema,
-                   const FormatContext& time, const std::function<void()>& yield) {
-  TranslationContext context{time};
-  Plan plan;
-  PlanningState state(schema, context, AccessPolicy::kAny, plan);
-  NameScope scope;
-  for (const RoutineParameter& parameter : routine->parameters) {
-    if (parameter.default_value) {
-      ExpressionTranslator(context, scope, &state).translate_default_value(parameter);
-    }
-  }
-  const std::shared_ptr<const RoutineBody> body = parse_routine_body(routine, schema);
-  const std::vector<SqlType> types = list_declared_types(*body);
-  visit_queries(body->statements, [&](const RoutineQuery& query) {
-    yield();
-    std::ignore = query.get_node();
-    try {
-      std::ignore =
-          routine->is_plpgsql ? nullptr : prepare_query(query, {*body, types, schema, time});
-    } catch (const SqlError& error) {
-      const bool is_recursive =
-          error.code == sqlstate::kUndefinedFunction &&
-          std::string_view(error.what()).starts_with(fmt::format("function {}(", routine->name));
-      if (!is_recursive) {
-        throw;
-      }
-    }
-  });
-}
-
-// Returns null if the types of the routine no longer exist.
-RoutinePointer find_stored_routine(const std::string& definition, const SchemaCache& schema) {
-  try {
-    return translate_routine(parse_stored_definition(definition, "CreateFunctionStmt"), schema);
-  } catch (const SqlError&) {
-    return nullptr;
-  }
-}
 
 void check_replacement(const Routine& routine, const Routine& existing) {
   if (routine.is_procedure != existing.is_procedure) {
@@ -84,17 +29,23 @@ SqlObjectChange translate_routine_creation(const std::shared_ptr<const ParseTree
   SqlObjectChange change{routine->get_object_name(), "", std::string(tree->get_sql())};
   if (const auto object = schema.get_objects().find(change.name);
       object != schema.get_objects().end()) {
+    const RoutinePointer existing = find_stored_routine(object->second, schema);
+    if (existing && !existing->has_same_domains(routine->list_input_types())) {
+      throw_unsupported(
+          fmt::format("an overload of {} that differs only in a domain", change.name));
+    }
     if (!tree->get_statements()[0]["replace"]) {
       throw SqlError(sqlstate::kDuplicateFunction,
                      "function \"{}\" already exists with same argument types", routine->name);
     }
-    if (const RoutinePointer existing = find_stored_routine(object->second, schema)) {
+    if (existing) {
       check_replacement(*routine, *existing);
     }
     change.expected_definition = object->second;
   }
   if (checks_body) {
-    check_routine(routine, schema, time, yield);
+    change.definition =
+        analyze_routine(routine, schema, time, yield).replace_time_literals(change.definition);
   }
   return change;
 }
@@ -112,6 +63,28 @@ SqlObjectChange translate_type_creation(const ParseTree& tree, const SchemaCache
   return {get_type_object_name(name), "", std::string(tree.get_sql())};
 }
 
+// Other views rely on the columns of a replaced one.
+void check_view_replacement(const std::vector<OutputColumn>& columns, const std::string& existing,
+                            const SchemaCache& schema) {
+  std::vector<OutputColumn> old_columns;
+  try {
+    const auto tree = parse_stored_definition(existing, "ViewStmt");
+    old_columns =
+        analyze_view(tree->get_statements()[0], read_column_counts(existing), schema, {}).columns;
+  } catch (const SqlError&) {
+    return;  // The replacement repairs an invalid view.
+  }
+  const auto is_kept = [](const OutputColumn& old_column, const OutputColumn& column) {
+    return old_column.name == column.name &&
+           old_column.type.strip_modifier() == column.type.strip_modifier();
+  };
+  if (const auto changed = std::ranges::mismatch(old_columns, columns, is_kept).in1;
+      changed != old_columns.end()) {
+    throw SqlError(sqlstate::kInvalidTableDefinition,
+                   "cannot drop, rename or change the type of view column \"{}\"", changed->name);
+  }
+}
+
 SqlObjectChange translate_view_creation(const ParseTree& tree, const SchemaCache& schema,
                                         const FormatContext& time) {
   const ParseNode statement = tree.get_statements()[0];
@@ -124,20 +97,19 @@ SqlObjectChange translate_view_creation(const ParseTree& tree, const SchemaCache
   if (schema.get_tables().contains(name) || (existing != nullptr && !statement["replace"])) {
     throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
   }
-  TranslationContext context{time};
-  Plan plan;
-  const auto view_plan =
-      PlanningState(schema, context, AccessPolicy::kAny, plan).plan_view(statement["query"]);
-  std::vector<OutputColumn> columns = view_plan->get_main_query().output.columns;
-  rename_columns(statement.get_names("aliases"), name, columns);
+  const auto [columns, column_counts, record] = analyze_view(statement, {}, schema, time);
   for (const OutputColumn& column : columns) {
     if (std::ranges::count(columns, column.name, &OutputColumn::name) > 1) {
       throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once",
                      column.name);
     }
   }
+  if (existing != nullptr) {
+    check_view_replacement(columns, *existing, schema);
+  }
   return {get_view_object_name(name), existing != nullptr ? *existing : "",
-          std::string(tree.get_sql())};
+          append_column_counts(record.replace_time_literals(std::string(tree.get_sql())),
+                               column_counts)};
 }
 
 std::set<std::string> translate_view_removal(const ParseNode& statement,
@@ -169,27 +141,13 @@ std::string resolve_dropped_routine(const ParseNode& object, const SchemaCache& 
   for (const ParseNode& type_name : object.get_list("objargs")) {
     types.push_back(resolve_declared_type(type_name, schema, tables));
   }
-  return get_routine_object_name(name, types);
-}
-
-bool uses_type(const Routine& routine, std::string_view name) {
-  const auto is_match = [&](const SqlType& type) {
-    return (type.row_type || type.enum_type) && to_string(type) == name;
-  };
-  return is_match(routine.result_type) ||
-         std::ranges::any_of(routine.parameters, is_match, &RoutineParameter::type);
-}
-
-void reject_used_enum(std::string_view name, const SchemaCache& schema) {
-  for (const auto& [table_name, table] : schema.get_tables()) {
-    for (const SqlColumn& column : table->columns) {
-      if (column.type.enum_type && column.type.enum_type->name == name) {
-        throw SqlError(sqlstate::kDependentObjectsStillExist,
-                       "cannot drop type {} because column {} of table {} depends on it", name,
-                       column.name, table_name);
-      }
-    }
-  }
+  const std::string object_name = get_routine_object_name(name, types);
+  const auto existing = schema.get_objects().find(object_name);
+  const RoutinePointer routine = existing == schema.get_objects().end()
+                                     ? nullptr
+                                     : find_stored_routine(existing->second, schema);
+  return routine && !routine->has_same_domains(types) ? object_name + " with these domains"
+                                                      : object_name;
 }
 
 // Returns the names of the objects.
@@ -210,28 +168,10 @@ std::set<std::string> translate_object_removal(const ParseNode& statement, std::
       continue;
     }
     names.insert(name);
-    const auto add_dependent = [&](const std::string& other_name) {
-      if (statement.get_text("behavior") != "DROP_CASCADE") {
-        throw SqlError(sqlstate::kDependentObjectsStillExist,
-                       "cannot drop {} because {} depends on it", name, other_name);
-      }
-      names.insert(other_name);
-    };
-    if (kind != "TYPE") {
-      std::ranges::for_each(list_calling_triggers(name, schema), add_dependent);
-      if (const RoutinePointer routine = find_stored_routine(existing->second, schema);
-          routine && kind != "ROUTINE" && routine->is_procedure != (kind == "PROCEDURE")) {
-        throw SqlError(sqlstate::kWrongObjectType, "{} is not a {}", routine->name,
-                       absl::AsciiStrToLower(std::string(kind)));
-      }
-      continue;
-    }
-    reject_used_enum(type_name, schema);
-    for (const auto& [other_name, definition] : schema.get_objects()) {
-      if (const RoutinePointer routine = find_stored_routine(definition, schema);
-          routine && uses_type(*routine, type_name)) {
-        add_dependent(other_name);
-      }
+    if (const RoutinePointer routine = find_stored_routine(existing->second, schema);
+        routine && kind != "ROUTINE" && routine->is_procedure != (kind == "PROCEDURE")) {
+      throw SqlError(sqlstate::kWrongObjectType, "{} is not a {}", routine->name,
+                     absl::AsciiStrToLower(std::string(kind)));
     }
   }
   return names;
@@ -255,12 +195,16 @@ Definition translate_object_definition(const std::shared_ptr<const ParseTree>& t
                                        const std::function<void()>& yield, bool checks_body) {
   if (statement.get_type() == "DropStmt") {
     const std::string_view kind = statement.get_text("removeType").substr(std::strlen("OBJECT_"));
+    DroppedNames dropped;
+    dropped.objects = kind == "TRIGGER" ? translate_trigger_removal(statement, schema)
+                      : kind == "VIEW"  ? translate_view_removal(statement, schema)
+                                        : translate_object_removal(
+                                              statement, kind == "DOMAIN" ? "TYPE" : kind, schema);
+    if (kind != "TRIGGER" && !dropped.objects.empty()) {
+      add_dependent_objects(dropped, statement.get_text("behavior") == "DROP_CASCADE", schema);
+    }
     ChangeSqlObjects change;
-    for (const std::string& name :
-         kind == "TRIGGER" ? translate_trigger_removal(statement, schema)
-         : kind == "VIEW"
-             ? translate_view_removal(statement, schema)
-             : translate_object_removal(statement, kind == "DOMAIN" ? "TYPE" : kind, schema)) {
+    for (const std::string& name : dropped.objects) {
       change.changes.push_back({name, schema.get_objects().at(name), ""});
     }
     return {fmt::format("DROP {}", kind), false,
@@ -284,8 +228,11 @@ Definition translate_object_definition(const std::shared_ptr<const ParseTree>& t
     return {"CREATE VIEW", false, ChangeSqlObjects{{translate_view_creation(*tree, schema, time)}}};
   }
   if (statement.get_type() == "CreateDomainStmt") {
-    check_domain(tree, schema, time);
-    return {"CREATE DOMAIN", false, ChangeSqlObjects{{translate_type_creation(*tree, schema)}}};
+    DefinitionRecord record;
+    check_domain(tree, schema, time, record);
+    SqlObjectChange change = translate_type_creation(*tree, schema);
+    change.definition = record.replace_time_literals(change.definition);
+    return {"CREATE DOMAIN", false, ChangeSqlObjects{{change}}};
   }
   const bool is_trigger = statement.get_type() == "CreateTrigStmt";
   return {is_trigger ? "CREATE TRIGGER" : "CREATE TYPE", false,

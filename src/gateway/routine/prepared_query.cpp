@@ -1,5 +1,7 @@
 #include "gateway/routine/prepared_query.h"
 
+#include "gateway/planner/planning_state.h"
+
 namespace tessdb::gateway {
 namespace {
 
@@ -8,9 +10,9 @@ constexpr std::size_t kMaxPreparedQueryCount = 8;
 // Computes the assignments of one query.
 class AssignmentPlanner {
  public:
-  AssignmentPlanner(const RoutineQuery& query, const RoutineBody& body, TranslationContext& context,
+  AssignmentPlanner(const RoutineQuery& query, const RoutineBody& body, TypeRules& rules,
                     const OutputPlan& output)
-      : query_(query), body_(body), rules_(context) {
+      : query_(query), body_(body), rules_(rules) {
     for (const auto& [name, type] : output.columns) {
       const SqlExpression& value = *output.values[columns_.size()];
       // A quoted literal and NULL take the type of their target.
@@ -62,10 +64,18 @@ class AssignmentPlanner {
   }
 
   ExpressionPointer convert_value(const ExpressionPointer& value, const SqlType& type,
-                                  std::string_view name) {
-    return is_null_literal(value)
-               ? make_literal({}, type)
-               : restore_padding(rules_.convert_type(value, type, CastContext::kVariable, name));
+                                  std::string_view name, bool is_part_of_row = false) {
+    if (is_null_literal(value)) {
+      return type.domain && !is_part_of_row
+                 ? rules_.apply_domain(make_literal({}, type), *type.domain->definition)
+                 : make_literal({}, type);
+    }
+    const bool has_same_domain =
+        type.domain && value->type.domain && value->type.domain->name == type.domain->name;
+    return restore_padding(
+        is_part_of_row || has_same_domain
+            ? rules_.convert_unless_null(value, type, CastContext::kVariable, name)
+            : rules_.convert_to_declared_type(value, type, CastContext::kVariable, name));
   }
 
   ExpressionPointer convert_for_variable(const ExpressionPointer& value,
@@ -113,7 +123,7 @@ class AssignmentPlanner {
     }
     ExpressionList values;
     for (const OutputColumn& field : variable.type.row_type->fields) {
-      values.push_back(convert_value(get_column(values.size()), field.type, field.name));
+      values.push_back(convert_value(get_column(values.size()), field.type, field.name, true));
     }
     return {slot, make_function(SqlFunction::kMakeRecord, variable.type, std::move(values))};
   }
@@ -146,7 +156,7 @@ class AssignmentPlanner {
 
   const RoutineQuery& query_;
   const RoutineBody& body_;
-  TypeRules rules_;
+  TypeRules& rules_;
   NamedValues columns_;
 };
 
@@ -202,6 +212,7 @@ std::shared_ptr<const PreparedQuery> prepare_query(const RoutineQuery& query,
                              &body.names,
                              query.scope,
                              &used_slots};
+  context.definition = environment.definition;
   auto prepared = std::make_shared<PreparedQuery>();
   prepared->zone = environment.time.zone;
   prepared->plan = plan_statement(query.get_node(), environment.schema, context, policy,
@@ -211,15 +222,20 @@ std::shared_ptr<const PreparedQuery> prepare_query(const RoutineQuery& query,
   for (const Slot slot : prepared->plan->output_slots) {
     targets.push_back({slot});
   }
+  // The constraints of a domain may name types.
+  Plan constraint_plan;
+  PlanningState state(environment.schema, context, policy, constraint_plan);
+  NameScope scope;
+  ExpressionTranslator translator(context, scope, &state);
   prepared->assignments =
-      AssignmentPlanner(query, body, context, prepared->plan->get_main_query().output)
+      AssignmentPlanner(query, body, translator, prepared->plan->get_main_query().output)
           .plan_assignments(targets);
   for (const Slot slot : used_slots) {
     if (body.variables[slot].has_dynamic_type) {
       prepared->dynamic_types.emplace_back(slot, environment.variable_types[slot]);
     }
   }
-  if (policy == AccessPolicy::kAny) {
+  if (policy == AccessPolicy::kAny && !prepared->plan->has_current_time_literal) {
     cache.erase(cache.begin(), cache.begin() + (cache.size() == kMaxPreparedQueryCount ? 1 : 0));
     cache.push_back(prepared);
   }

@@ -25,6 +25,7 @@ struct QueryEnvironment {
   const std::vector<SqlType>& variable_types;  // The current ones.
   const SchemaCache& schema;
   FormatContext time;
+  DefinitionRecord* definition = nullptr;  // As in TranslationContext.
 };
 
 // Returns a cached result if it is still valid. Errors throw SqlError.

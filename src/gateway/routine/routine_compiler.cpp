@@ -309,6 +309,9 @@ class RoutineCompiler {
     const CompilerEnvironment& environment = compilation_.environment;
     std::shared_ptr<const PreparedQuery> prepared =
         prepare_query(query, {body_, path_.types, environment.schema, environment.time});
+    if (prepared->plan->has_current_time_literal) {
+      throw NotCompilable{"a literal has the time of the current transaction"};
+    }
     // A record whose type depends on the path could give another plan.
     for (const auto& [slot, type] : prepared->dynamic_types) {
       if (!path_.values[slot]) {

@@ -1,7 +1,6 @@
 #include "gateway/runtime/cluster_context.h"
 
 #include "common/errors.h"
-#include "engine/program/sequences.h"
 #include "gateway/planner/plan_cache.h"
 #include "gateway/routine/prepared_query.h"
 #include "gateway/routine/write_analysis.h"
@@ -55,15 +54,14 @@ bool ClusterContext::wait_for_char_migration(SessionTask& task,
 }
 
 // Rows may commit after a cluster recovery, so the advance must be durable first.
-void ClusterContext::advance_sequence(SessionTask& task, const std::string& table,
-                                      const std::string& column, std::int64_t last_value) {
-  const Program advance = build_sequence_advance(table, column);
+void ClusterContext::write_sequence(SessionTask& task, const Program& program,
+                                    const std::string& column, std::int64_t last_value) {
   const auto result = task.wait_for_callback<TransactionResult>([&](auto callback) {
-    client.execute_async(advance, {last_value}, {.waits_for_durability = true},
+    client.execute_async(program, {last_value}, {.waits_for_durability = true},
                          std::move(callback));
   });
   if (result.get_code() == ErrorCode::kOutcomeUnknown) {
-    throw SqlError(sqlstate::kCannotConnectNow, "cannot advance the sequence of column \"{}\": {}",
+    throw SqlError(sqlstate::kCannotConnectNow, "cannot change the sequence of column \"{}\": {}",
                    column, result.get_status().get_message());
   }
   throw_if_error(result.get_status());

@@ -38,9 +38,9 @@ struct ClusterContext {
   bool wait_for_char_migration(SessionTask& task, std::span<const SqlTablePointer> tables);
   // Throws 40001 if a cluster recovery may have discarded a commit of `epoch`.
   void wait_until_durable(SessionTask& task, Epoch epoch);
-  // Makes the sequence of `column` continue above `last_value`, unless it has passed that already.
-  void advance_sequence(SessionTask& task, const std::string& table, const std::string& column,
-                        std::int64_t last_value);
+  // Runs build_sequence_advance or build_sequence_assignment, and waits until it is durable.
+  void write_sequence(SessionTask& task, const Program& program, const std::string& column,
+                      std::int64_t last_value);
 
   AsyncClient& client;
   RowLockTable& row_locks;  // Of the whole gateway.

@@ -1,5 +1,8 @@
 #include "gateway/session/copy_inserter.h"
 
+#include "engine/program/sequences.h"
+#include "gateway/catalog/sequence_mapping.h"
+
 namespace tessdb::gateway {
 namespace {
 
@@ -45,7 +48,7 @@ std::size_t CopyInserter::read_batch() {
     for (std::size_t index = 0; index < max_values_.size(); ++index) {
       if (const Value& value = values[plan_.copied_sequences[index].field_index];
           !value.is_null()) {
-        max_values_[index] = std::max(max_values_[index], value.get_int64());
+        max_values_[index] = std::max(max_values_[index].value_or(INT64_MIN), value.get_int64());
       }
     }
     batch_.push_back(std::move(values));
@@ -55,8 +58,15 @@ std::size_t CopyInserter::read_batch() {
 
 void CopyInserter::advance_sequences(const ExecutionContext& context) {
   for (std::size_t index = 0; index < max_values_.size(); ++index) {
-    context.cluster.advance_sequence(context.task, plan_.tables[0]->get_real_name(),
-                                     plan_.copied_sequences[index].column, max_values_[index]);
+    const SqlTable& table = *plan_.tables[0];
+    const std::optional<SequenceMapping> sequence = find_column_sequence(
+        table, table.resolve_column(plan_.copied_sequences[index].column), context.cluster.schema);
+    if (const std::optional<std::int64_t> value = max_values_[index];
+        value && sequence && has_privilege(role_, grants_, {Privilege::kUpdate, sequence->table})) {
+      context.cluster.write_sequence(
+          context.task, build_sequence_advance(sequence->table, sequence->column), sequence->column,
+          sequence->get_counter_before(__int128{*value} + 1));
+    }
   }
 }
 

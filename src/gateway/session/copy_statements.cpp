@@ -63,7 +63,8 @@ std::uint64_t SqlSession::copy_from_client(const Invocation& invocation) {
             const auto size_guard = context.transaction.set_statement_size(StatementSize::kBounded);
             context.transaction.check_statement_size(line_count);
             reader.rewind();
-            return CopyInserter(plan, reader, get_format_context())
+            return CopyInserter(plan, reader, get_format_context(), identity_.role,
+                                identity_.grants)
                 .insert_records(context, SIZE_MAX);
           },
           reader.can_rewind());
@@ -94,7 +95,8 @@ std::uint64_t SqlSession::load_in_batches(const Invocation& invocation, CopyRead
     staged_tables.stage_table(*table, true);
     update_plan(invocation.statement);
   }
-  CopyInserter inserter(*invocation.statement.plan, reader, get_format_context());
+  CopyInserter inserter(*invocation.statement.plan, reader, get_format_context(), identity_.role,
+                        identity_.grants);
   ExpressionEvaluator evaluator(*this, {});
   SqlTransaction batch(cluster_, task_);
   const auto size_guard = batch.set_statement_size(StatementSize::kLarge);

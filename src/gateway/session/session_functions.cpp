@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "engine/program/sequences.h"
 #include "gateway/session/sql_session.h"
 #include "gateway/types/array_value.h"
 #include "protocol/session_owner.h"
@@ -97,9 +98,10 @@ Value SqlSession::advance_sequence(const std::vector<Value>& arguments) {
     return {};
   }
   require_write_access(identity_.role);  // The plan names the privilege that it needs.
-  cluster_.advance_sequence(task_, std::string(arguments[0].get_string()),
-                            std::string(arguments[1].get_string()),
-                            std::max<std::int64_t>(arguments[2].get_int64(), 0));
+  const std::string column(arguments[1].get_string());
+  cluster_.write_sequence(task_,
+                          build_sequence_assignment(std::string(arguments[0].get_string()), column),
+                          column, arguments[2].get_int64());
   return arguments[3];
 }
 

@@ -136,7 +136,10 @@ Value read_array(SqlType type, WireReader reader) {
   std::vector<Value> elements;
   if (dimension_count == 1) {
     auto count = reader.read_integer<std::uint32_t>();
-    reader.read_integer<std::uint32_t>();  // The lower bound.
+    if (const auto lower_bound = reader.read_integer<std::int32_t>();
+        lower_bound != 1 && count > 0) {
+      throw_unsupported(fmt::format("an array with the lower bound {} instead of 1", lower_bound));
+    }
     for (check_array_size(count); count > 0; --count) {
       const auto size = reader.read_integer<std::uint32_t>();
       elements.push_back(size == UINT32_MAX ? Value()

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <boost/regex.hpp>
 #include <cmath>
 
 #include "engine/program/conversion.h"
@@ -17,7 +18,36 @@ using text::kMicrosecondsPerHour;
 using text::kMicrosecondsPerMinute;
 using text::TimeScanner;
 
+// Returns true if `text` has one of the forms that only PostgreSQL reads.
+bool has_unsupported_format(const SqlType& type, std::string_view text) {
+  static const boost::regex kDateFormats(
+      R"(^(?=.*\d).*(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))"
+      R"(|^(tomorrow|yesterday|today)\b|^(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +\d|^j\d+)"
+      R"(|^(0?[1-9]|1[0-2])[-/. ]([012]?\d|3[01])[-/. ](\d\d|\d{4})\b|^\d{6}\b|^\d{4}[-. ]\d{3}\b)"
+      R"(|^\d{4}[. ]\d\d?[. ]\d\d?\b|\d ?[ap]m\b|\d allballs$|^\d\d?:\d\d[\d:.]* \d+-\d+-\d+)",
+      boost::regex::icase);
+  static const boost::regex kTimeFormats(
+      R"(^(0?\d|1[0-2]):[\d:.]+ ?[ap]m\b|^t?([01]\d|2[0-4])[0-5]\d([0-5]\d)?\b|^t\d\d?:)"
+      R"(|^(allballs|now)$|^\d+[-/]\d+[-/]\d+[ t]\d\d?:)"
+      R"(|^([01]?\d|2[0-4]):[0-5]\d[\d:.]* ?(z|zulu|utc|[a-z]{2,3}t|[a-z]+/[a-z_/]+)$)",
+      boost::regex::icase);
+  static const boost::regex kIntervalFormats(
+      R"(^pt?[-\d]|^@|(^|[-+ ])\.\d|^[-+]?\d+-\d+( |$)|\d ?(dec|cent|c\b|millenn|mils?\b))",
+      boost::regex::icase);
+  constexpr std::size_t kMaxTextSize = 256;  // PostgreSQL reads no longer one.
+  return text.size() <= kMaxTextSize &&
+         boost::regex_search(text.begin(), text.end(),
+                             type == SqlTypeId::kInterval    ? kIntervalFormats
+                             : type == SqlTypeId::kTimeOfDay ? kTimeFormats
+                                                             : kDateFormats);
+}
+
+// An exception handler catches invalid input, but must not hide that valid input was not read.
 void throw_if_failed(const TimeScanner& scanner, SqlType type, std::string_view text) {
+  if (scanner.get_error() != ErrorCode::kOk && has_unsupported_format(type, text)) {
+    throw_unsupported(fmt::format("the format \"{:.100}\" of type {}", text, to_string(type)),
+                      "Use a form such as 2024-01-31, 22:30:00 or 1 day 02:00:00.");
+  }
   if (scanner.get_error() == ErrorCode::kInvalidArgument) {
     throw SqlError(sqlstate::kInvalidDatetimeFormat,
                    "invalid input syntax for type {}: \"{:.100}\"", to_string(type), text);
@@ -81,6 +111,18 @@ void use_time_units(TimeScanner& scanner, std::int64_t max_length, IntervalUnitS
 
 bool is_at_time(const TimeScanner& scanner) {
   return scanner.is_at_digit() && scanner.has_digit_suffix(":");
+}
+
+// As in PostgreSQL, the offset after a time of day has no effect.
+void skip_zone_offset(TimeScanner& scanner) {
+  scanner.skip_spaces();
+  if (scanner.consume_sign() == 0) {
+    return;
+  }
+  scanner.read_integer(text::kMaxOffsetHours, 2);
+  for (int count = 0; count < 2 && (scanner.consume_text(":") || scanner.is_at_digit()); ++count) {
+    scanner.read_integer(59, 2);
+  }
 }
 
 // Reads "HH:MM:SS", or a number and its unit, which must not be among `used_units` yet.
@@ -196,6 +238,7 @@ std::int64_t parse_time_of_day(std::string_view text) {
   const std::int64_t hours = scanner.read_integer(24);
   scanner.consume_text(":");
   const std::int64_t microseconds = hours * kMicrosecondsPerHour + scanner.read_minutes();
+  skip_zone_offset(scanner);
   scanner.check_syntax(scanner.is_at_end());
   scanner.check_range(microseconds <= kMicrosecondsPerDay);
   throw_if_failed(scanner, SqlTypeId::kTimeOfDay, text);

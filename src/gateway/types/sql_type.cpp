@@ -92,6 +92,18 @@ bool SqlType::has_same_fields(const SqlType& other) const {
 
 const SqlTypeInfo& SqlType::get_info() const { return kTypes[static_cast<std::size_t>(id)]; }
 
+SqlType SqlType::get_array_type() const {
+  SqlType array(id, true);
+  array.element_enum_type = enum_type;
+  return array;
+}
+
+SqlType SqlType::get_element_type() const {
+  SqlType element(id);
+  element.enum_type = element_enum_type;
+  return element;
+}
+
 ColumnType SqlType::get_column_type() const {
   return is_array ? ColumnType{ValueType::kBytes}
                   : ColumnType{get_info().value_type, {get_info().variant, precision, scale}};
@@ -111,6 +123,10 @@ void EnumType::check_label(std::string_view text) const {
     throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"",
                    name, text);
   }
+}
+
+std::int64_t get_max_integer(const SqlType& type) {
+  return type == SqlTypeId::kInt2 ? INT16_MAX : type == SqlTypeId::kInt4 ? INT32_MAX : INT64_MAX;
 }
 
 SqlType make_enum_type(EnumType definition) {

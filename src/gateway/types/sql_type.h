@@ -66,6 +66,7 @@ struct SqlTypeInfo {
   TypeVariant variant = TypeVariant::kDefault;
 };
 
+struct DomainType;
 struct RowType;
 
 // Its values are text, to which it converts implicitly.
@@ -112,8 +113,11 @@ struct SqlType {
     return is_storable() && get_category() != TypeCategory::kJson;
   }
   [[nodiscard]] SqlType strip_modifier() const {
-    return row_type || enum_type ? *this : SqlType(id, is_array);
+    return row_type || enum_type || element_enum_type ? *this : SqlType(id, is_array);
   }
+  // Both keep an enum.
+  [[nodiscard]] SqlType get_array_type() const;
+  [[nodiscard]] SqlType get_element_type() const;
   [[nodiscard]] ColumnType get_column_type() const;
   [[nodiscard]] std::uint32_t get_oid() const {
     return is_array ? get_info().array_oid : get_info().oid;
@@ -127,6 +131,9 @@ struct SqlType {
   std::uint32_t scale = 0;
   std::shared_ptr<const RowType> row_type;  // Of a record. Null until a variable is assigned.
   std::shared_ptr<const EnumType> enum_type;
+  std::shared_ptr<const EnumType> element_enum_type;  // Of an array.
+  // Of a declared type. It restricts what is assigned, and has no meaning for an expression.
+  std::shared_ptr<const DomainType> domain;
 };
 
 struct OutputColumn {
@@ -142,6 +149,8 @@ struct RowType {
   std::size_t total_field_count = 0;  // Includes those of nested records. SqlType computes it.
 };
 
+// Returns that of bigint unless `type` is smallint or integer.
+std::int64_t get_max_integer(const SqlType& type);
 SqlType make_enum_type(EnumType definition);
 // Returns a name such as "character varying(20)".
 std::string to_string(SqlType type);

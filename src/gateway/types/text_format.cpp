@@ -121,6 +121,9 @@ std::optional<std::string> consume_element(SqlType type, std::string_view text,
 }
 
 Value parse_array(SqlType type, std::string_view text, const FormatContext& context) {
+  if (text.starts_with('[') && absl::StrContains(std::string(text), "]={")) {
+    throw_unsupported("an array with explicit bounds");
+  }
   if (!text.starts_with('{') || !text.ends_with('}')) {
     throw_invalid_text(type, text);
   }

@@ -4,7 +4,6 @@ A SECURITY DEFINER trigger function shares its name with an ordinary function. A
 without any privilege calls it in SQL with 6 nulls, and it writes and reads a table. Control: the
 ordinary function has another name.
 """
-# Known issue: expected to fail.
 
 from reproductions.access.support import Gateway, add_user
 from reproductions.common import run_reproduction, start_cluster

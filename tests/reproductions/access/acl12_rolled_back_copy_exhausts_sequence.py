@@ -4,7 +4,6 @@ A user with only INSERT, whose setval fails with 42501, copies one row with the 
 rolls back. From then on every user's insertion fails, and setval cannot repair it. Control: an
 INSERT of the same row.
 """
-# Known issue: expected to fail.
 
 import contextlib
 

@@ -3,7 +3,6 @@ values.
 
 The sequence is the example of docs/reference/sql_functions.md. Control: INCREMENT 1.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import (Gateway, connect, load_dump, open_reference,
                                                 run_statement, start_cluster)

@@ -3,7 +3,6 @@
 The gateway accepts the CREATE INDEX as it was typed, but not with the cast that pg_dump adds.
 Control: the statements run on the gateway directly.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import (Gateway, connect, is_error, load_dump,
                                                 open_reference, run_statement, start_cluster)

@@ -3,7 +3,6 @@
 The driver looks up these types in pg_type. Its query fails, which also aborts the transaction.
 Control: the same program on PostgreSQL 15.
 """
-# Known issue: expected to fail.
 
 import contextlib
 

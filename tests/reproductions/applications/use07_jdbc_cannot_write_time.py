@@ -2,7 +2,6 @@
 
 The driver sends "08:30:00+00", and PostgreSQL ignores the offset. Control: a LocalTime.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import Gateway, run_java, start_cluster
 from reproductions.common import run_reproduction

@@ -2,7 +2,6 @@
 
 The driver declares that parameter as void, which PostgreSQL keeps in a CALL. Control: INOUT.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import Gateway, run_java, start_cluster
 from reproductions.common import run_reproduction

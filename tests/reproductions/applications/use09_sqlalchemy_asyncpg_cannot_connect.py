@@ -2,7 +2,6 @@
 
 Control: SQLAlchemy's dialect for psycopg2.
 """
-# Known issue: expected to fail.
 
 import asyncio
 

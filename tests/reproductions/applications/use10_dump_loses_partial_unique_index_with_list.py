@@ -3,7 +3,6 @@
 pg_dump writes the list as `= ANY (ARRAY[...])`. Control: the statements run on the gateway
 directly.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import (Gateway, connect, is_error, load_dump,
                                                 open_reference, run_statement, start_cluster)

@@ -4,7 +4,6 @@ pg_dump writes it as `= ANY (ARRAY[...])`, which is on no list of what only gate
 load reports nothing, and `tessdb import` then stores a violating row. Control: the table is created
 directly.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import (Gateway, connect, load_dump, open_reference,
                                                 start_cluster)

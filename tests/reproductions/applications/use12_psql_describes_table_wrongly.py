@@ -2,7 +2,6 @@
 
 Control: the same commands on PostgreSQL 15.
 """
-# Known issue: expected to fail.
 
 import contextlib
 

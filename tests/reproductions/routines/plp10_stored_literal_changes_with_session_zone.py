@@ -4,7 +4,6 @@ Views, generated columns, added defaults and checks, partial unique indexes and 
 parameters are stored as text. Each session parses their literals again in its own zone. An operator
 in Europe/Berlin defines them, and a service in UTC uses them. The control writes the offset.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import SUCCESS, run_cases
 

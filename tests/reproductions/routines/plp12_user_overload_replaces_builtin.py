@@ -5,7 +5,6 @@ common helper round(double precision, integer) exists, round(numeric, integer) c
 point in every statement. The usual form of the helper calls itself until 54001.
 The control gives the helper another name.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

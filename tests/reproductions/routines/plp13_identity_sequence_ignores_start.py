@@ -3,7 +3,6 @@
 The column adds its start to the sequence's value, but nextval and setval do not. nextval returns 2
 after the ID 1000, and a reserved ID is later generated again. The control starts at 1.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import SUCCESS, run_cases
 

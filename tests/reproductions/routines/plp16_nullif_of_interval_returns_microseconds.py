@@ -3,7 +3,6 @@
 It returns the comparison's operand, a bigint of microseconds. Assigned to an interval variable,
 90 seconds become 25,000 hours. The control uses CASE.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

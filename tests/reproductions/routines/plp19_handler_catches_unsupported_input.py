@@ -4,7 +4,6 @@ Valid inputs, casts and operators that the gateway lacks fail with 22007, 22P02,
 instead of 0A000. The usual `EXCEPTION WHEN OTHERS THEN RETURN NULL` of a parsing function turns
 them into a null. GW32 lists only the SQLSTATE of some inputs. The control uses supported forms.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

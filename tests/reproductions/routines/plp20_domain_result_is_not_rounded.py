@@ -4,7 +4,6 @@ The gateway drops the domain's precision from function results and from OUT and 
 300 prorated fees of 3.33 add up to 1000 instead of 999. KB18 lists only unchecked constraints.
 The control casts the value.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -3,7 +3,6 @@
 ARRAY[...] and ARRAY(SELECT ...) of an enum, and a UNION that starts with a literal, are accepted
 and sort as text. PL/pgSQL variables and results take any text. The control uses a column and casts.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -4,7 +4,6 @@ A view's names are resolved at each use. A new column of an inner table captures
 outer one, so a view of barred subscribers becomes empty. `*` exposes a new column.
 The control qualifies and lists the columns.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -3,7 +3,6 @@
 The gateway caches the body's plan for all sessions of its thread, so the function returns the time
 of its first call, also in later connections. The control uses now().
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

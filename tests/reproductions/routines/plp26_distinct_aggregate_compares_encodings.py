@@ -3,7 +3,6 @@
 They use an encoded record or JSON text instead. 1.0 and 1.00 both stay, and 10 sorts before 9.
 The control removes the duplicates in a subquery.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

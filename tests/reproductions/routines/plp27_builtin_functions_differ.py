@@ -3,7 +3,6 @@
 Each of these expressions silently gives another one.
 The control writes each in an equivalent form.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

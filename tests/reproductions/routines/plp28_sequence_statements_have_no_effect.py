@@ -4,7 +4,6 @@ setval reports success without lowering the sequence, and `AS smallint` sets no 
 KB17, TRUNCATE ... RESTART IDENTITY keeps an identity that ALTER TABLE added, as pg_dump writes it,
 and a SELECT of a sequence has no row. The control uses the forms that work.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

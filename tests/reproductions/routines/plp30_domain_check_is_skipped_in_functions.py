@@ -3,7 +3,6 @@
 Variables, results, fields and `column%TYPE` parameters are not checked. A function that relies on
 the domain to refuse an overdraft stores a negative balance. The control casts each value.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

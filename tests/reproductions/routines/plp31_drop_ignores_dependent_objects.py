@@ -3,7 +3,6 @@
 DROP TABLE deletes the rows below a view. After DROP SEQUENCE, each INSERT of the table that uses it
 fails. DROP FUNCTION and DROP DOMAIN do not check either. The control drops the dependent first.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import SUCCESS, run_cases
 

@@ -3,7 +3,6 @@
 The gateway converts each row to the field types of the first one, which for CASE is that of ELSE.
 Beside `ROW(false, 0)`, the price in `ROW(true, 2.75)` becomes 3. The control writes 0.0.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -4,7 +4,6 @@ The catalog names a function by the base types. CREATE OR REPLACE of describe(im
 replaces describe(msisdn), whose callers then run the other body. The control's domains have
 different base types.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -3,7 +3,6 @@
 The lower bound of a parameter is ignored, so each subscript of hourly rates that start at 0 selects
 the previous hour's rate. The control's array starts at 1.
 """
-# Known issue: expected to fail.
 
 import struct
 
