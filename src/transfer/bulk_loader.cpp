@@ -49,6 +49,15 @@ void skip_time_zone_checks(Operation& operation) {
   operation.conditions.push_back({true, ConditionAction::kSkipTimeZoneChecks});
 }
 
+void add_zone_conditions(Program& program, std::uint32_t index,
+                         const std::vector<std::vector<Expression>>& alternative_lists) {
+  const bool is_update = program.operations[index].kind == OperationKind::kUpdate;
+  for (const std::vector<Expression>& alternatives : alternative_lists) {
+    const Expression is_valid = coalesce(combine_with_or(alternatives), true);
+    OperationBuilder(program, index).abort_unless(is_update ? !row_exists() || is_valid : is_valid);
+  }
+}
+
 Program make_probe_program(const TableSchema& table) {
   std::vector<Expression> key;
   while (key.size() < table.primary_key.size()) {
@@ -70,9 +79,18 @@ BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::strin
       handle_rejection_(std::move(handle_rejection)),
       queues_(table_.is_reference ? 1 : client.get_partition_count() * kQueuesPerPartition) {
   for (const std::string& name : table_.primary_key) {
-    key_indexes_.push_back(std::ranges::find(columns_, name) - columns_.begin());
+    key_indexes_.push_back(get_column_index(name));
   }
-  if (has_generated_key()) {
+  const auto is_loaded = [&](const std::string& name) {
+    return get_column_index(name) < columns_.size();
+  };
+  for (const UniqueKeySchema& key : table_.unique_keys) {
+    if (!has_stored_key() && key.is_primary && key.is_ready &&
+        std::ranges::all_of(key.columns, is_loaded)) {
+      added_key_ = &key;
+    }
+  }
+  if (!has_stored_key()) {
     for (std::size_t index = 0; index < queues_.size(); ++index) {
       queues_[index].group = {static_cast<std::uint16_t>(index / kQueuesPerWindowWithoutKeys)};
     }
@@ -90,6 +108,14 @@ BulkLoader::BulkLoader(Client& client, const TableSchema& table)
 BulkLoader::~BulkLoader() {
   error_ = {ErrorCode::kCancelled, "the load was abandoned"};
   std::ignore = finish();
+}
+
+bool BulkLoader::would_reject_row(ByteView row) {
+  std::vector<ValueView> values;
+  decode_values(row, values);
+  const PreparedTransaction& transaction =
+      prepare_transaction(1, has_time_zone_check(table_), false, values);
+  return is_caused_by_a_row(client_.execute(transaction, values, {.is_dry_run = true}).get_code());
 }
 
 Status BulkLoader::add_row(ByteView row, std::uint64_t number) {
@@ -152,6 +178,13 @@ BulkLoader::Queue& BulkLoader::choose_queue(ByteView row) {
     return queues_[added_row_count_++ / kMaxBatchRowCount % queues_.size()];
   }
   decode_values(row, values_);
+  if (added_key_ != nullptr) {
+    key_bytes_.clear();
+    for (const std::string& name : added_key_->columns) {
+      encode(key_bytes_, values_.at(get_column_index(name)));
+    }
+    return queues_[hash_partition_key(key_bytes_.get_view()) % queues_.size()];
+  }
   key_values_.resize(get_partition_key(table_).size());
   for (std::size_t index = 0; index < key_values_.size(); ++index) {
     key_values_[index] = values_.at(key_indexes_[index]);
@@ -221,9 +254,9 @@ void BulkLoader::send_first_batch(Queue& queue, LoadWindow& window) {
       log_ != nullptr ? log_->make_parameters(batch) : std::vector<Value>();
   values_.insert(values_.end(), log_values.begin(), log_values.end());
   ++sent_batch_count_;
-  const PreparedTransaction& transaction = queue.check_violation.is_ok()
-                                               ? get_transaction(batch.size())
-                                               : prepare_any_zone_transaction();
+  const bool has_shifts = queue.tries_other_zones || (time_zone_ && has_time_zone_check(table_));
+  const PreparedTransaction& transaction =
+      prepare_transaction(batch.size(), has_shifts, log_ != nullptr, values_);
   const std::size_t size = batch.get_bytes().size();
   const bool has_probe = probe_.has_value();
   if (has_probe) {
@@ -279,11 +312,10 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
     return schedule_retry(queue, result.get_status());
   }
   queue.first_refusal_time = kNever;
-  const Status check_violation = std::exchange(queue.check_violation, {});
   // A SQL session in any time zone may have written an exported row.
-  if (code == ErrorCode::kCheckViolation && check_violation.is_ok() &&
-      queue.sealed_batches.front().size() == 1 && has_time_zone_check(table_)) {
-    queue.check_violation = result.get_status();
+  if (!std::exchange(queue.tries_other_zones, false) && code == ErrorCode::kCheckViolation &&
+      !time_zone_ && queue.sealed_batches.front().size() == 1 && has_time_zone_check(table_)) {
+    queue.tries_other_zones = true;
     return schedule_first_batch(queue);
   }
   const RowList batch = take_first_batch(queue);
@@ -298,8 +330,7 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
         ErrorCode::kConflict,
         "another import stores or has stored the same rows; repeat this one only if that fails"};
   } else if (error_.is_ok() && is_caused_by_a_row(code)) {
-    const bool fails_in_all_zones = code == ErrorCode::kConditionFailed && !check_violation.is_ok();
-    isolate_rejected_row(queue, batch, fails_in_all_zones ? check_violation : result.get_status());
+    isolate_rejected_row(queue, batch, result.get_status());
   } else if (error_.is_ok()) {
     error_ = result.get_status();
   }
@@ -308,8 +339,11 @@ void BulkLoader::handle_result(Queue& queue, const TransactionResult& result) {
 
 void BulkLoader::record_commit(std::size_t row_count, const TransactionResult& result) {
   for (std::size_t index = 0; index < row_count; ++index) {
-    ++(result.has_results() && result[index].is_skipped() ? counts_.skipped_count
-                                                          : counts_.written_count);
+    const bool is_skipped =
+        result.has_results() && (added_key_ == nullptr ? result[index].is_skipped()
+                                                       : policy_ != ConflictPolicy::kReplace &&
+                                                             result[2 * index].has_row());
+    ++(is_skipped ? counts_.skipped_count : counts_.written_count);
   }
   Epoch& last_epoch = last_epoch_by_generation_[result.get_epoch().generation];
   last_epoch = std::max(last_epoch, result.get_epoch());
@@ -325,15 +359,28 @@ void BulkLoader::schedule_retry(Queue& queue, const Status& refusal) {
   }
 }
 
+Status BulkLoader::explain_rejection(const RowList& batch, const Status& reason) {
+  if (reason.get_code() != ErrorCode::kConditionFailed) {
+    return reason;
+  }
+  if (has_time_zone_check(table_)) {
+    std::vector<ValueView> row;
+    decode_values(batch.get_bytes(), row);
+    const CheckSchema* check = get_zone_conditions().find_violated_check(row);
+    if (check != nullptr || policy_ != ConflictPolicy::kError || has_generated_key()) {
+      return make_error(ErrorCode::kCheckViolation, "the row violates {} of table '{}' in {}",
+                        check != nullptr ? fmt::format("check '{}'", check->name) : "a check",
+                        table_.name, time_zone_ ? time_zone_->name() : "every time zone");
+    }
+  }
+  return make_error(
+      ErrorCode::kDuplicateKey, "a row with the same primary key ({}) has other values",
+      fmt::join(added_key_ != nullptr ? added_key_->columns : table_.primary_key, ", "));
+}
+
 void BulkLoader::isolate_rejected_row(Queue& queue, const RowList& batch, const Status& reason) {
   if (batch.size() == 1) {
-    error_ =
-        handle_rejection_(batch.get_number(0),
-                          reason.get_code() != ErrorCode::kConditionFailed
-                              ? reason
-                              : make_error(ErrorCode::kDuplicateKey,
-                                           "a row with the same primary key ({}) has other values",
-                                           fmt::join(table_.primary_key, ", ")));
+    error_ = handle_rejection_(batch.get_number(0), explain_rejection(batch, reason));
     return;
   }
   prepend_halves(queue, batch);
@@ -358,64 +405,93 @@ void BulkLoader::poll_client(Duration max_wait) {
   client_.poll(max_wait);
 }
 
-const PreparedTransaction& BulkLoader::get_transaction(std::size_t row_count) {
-  if (!transaction_by_row_count_.contains(row_count)) {
-    Program program;
-    while (program.operations.size() < row_count) {
-      add_operation(program);
-      if (skips_time_zone_checks_) {
-        skip_time_zone_checks(program.operations.back());
+ZoneConditions& BulkLoader::get_zone_conditions() {
+  return zone_conditions_ ? *zone_conditions_
+                          : zone_conditions_.emplace(table_, columns_, time_zone_);
+}
+
+const PreparedTransaction& BulkLoader::prepare_transaction(std::size_t row_count, bool has_shifts,
+                                                           bool has_log,
+                                                           std::vector<ValueView>& values) {
+  const std::size_t first_shift_index = values.size();
+  for (std::size_t index = 0; has_shifts && index < row_count; ++index) {
+    std::ranges::copy(get_zone_conditions().find_shifts(
+                          std::span(values).subspan(index * columns_.size(), columns_.size())),
+                      std::back_inserter(values));
+  }
+  const std::tuple key(row_count, has_shifts, has_log);
+  if (const auto entry = transactions_.find(key); entry != transactions_.end()) {
+    return entry->second;
+  }
+  Program program;
+  for (std::size_t row_index = 0; row_index < row_count; ++row_index) {
+    std::size_t index = program.operations.size();
+    add_operations(program, row_index);
+    for (; (has_shifts || skips_time_zone_checks_) && index < program.operations.size(); ++index) {
+      if (program.operations[index].kind == OperationKind::kRead) {
+        continue;
+      }
+      skip_time_zone_checks(program.operations[index]);
+      if (has_shifts) {
+        const ZoneConditions& zones = get_zone_conditions();
+        add_zone_conditions(
+            program, index,
+            zones.list_alternatives(first_shift_index + row_index * zones.get_shift_count()));
       }
     }
-    add_log_operation(program);
-    transaction_by_row_count_.emplace(row_count, program);
   }
-  return transaction_by_row_count_.at(row_count);
+  if (has_log) {
+    ImportLog::add_operation(program, row_count * columns_.size());
+  }
+  return transactions_.emplace(key, program).first->second;
 }
 
-const PreparedTransaction& BulkLoader::prepare_any_zone_transaction() {
-  if (!any_zone_transaction_) {
-    zone_conditions_.emplace(table_, columns_, values_.size());
-    Program program;
-    add_operation(program);
-    skip_time_zone_checks(program.operations.back());
-    for (const std::vector<Expression>& alternatives : zone_conditions_->get_alternatives()) {
-      OperationBuilder(program, 0).abort_unless(coalesce(combine_with_or(alternatives), true));
+void BulkLoader::add_operations(Program& program, std::size_t row_index) const {
+  const auto get_value = [&](std::size_t column_index) {
+    return parameter(row_index * columns_.size() + column_index);
+  };
+  const std::vector<std::string>& key_columns =
+      added_key_ != nullptr ? added_key_->columns : table_.primary_key;
+  const auto set_columns = [&](OperationBuilder write, bool includes_key) {
+    for (std::size_t index = 0; index < columns_.size(); ++index) {
+      if (includes_key || std::ranges::count(key_columns, columns_[index]) == 0) {
+        write.set(columns_[index], get_value(index));
+      }
     }
-    add_log_operation(program);
-    any_zone_transaction_.emplace(program);
-  }
-  std::ranges::copy(zone_conditions_->find_shifts(std::span(values_).first(columns_.size())),
-                    std::back_inserter(values_));
-  return *any_zone_transaction_;
-}
-
-void BulkLoader::add_log_operation(Program& program) const {
-  if (log_ != nullptr) {
-    ImportLog::add_operation(program, program.operations.size() * columns_.size());
-  }
-}
-
-void BulkLoader::add_operation(Program& program) const {
-  std::uint32_t parameter_index = program.operations.size() * columns_.size();
-  OperationBuilder upsert =
-      has_generated_key() ? program.insert(table_.name) : program.upsert(table_.name);
-  std::vector<Expression> differences;
-  for (const std::string& name : columns_) {
-    const Expression value = parameter(parameter_index++);
-    upsert.set(name, value);
-    if (std::ranges::count(table_.primary_key, name) == 0) {
-      differences.push_back(is_distinct(column(name), value));
+    return write;
+  };
+  const auto reject_other_values = [&](OperationBuilder access) {
+    std::vector<Expression> differences;
+    for (std::size_t index = 0; index < columns_.size(); ++index) {
+      if (std::ranges::count(key_columns, columns_[index]) == 0) {
+        differences.push_back(is_distinct(column(columns_[index]), get_value(index)));
+      }
     }
-  }
+    if (policy_ == ConflictPolicy::kError) {
+      access.abort_unless(!(row_exists() && combine_with_or(differences)));
+    }
+  };
   if (has_generated_key()) {
-    return;
-  }
-  if (policy_ == ConflictPolicy::kError) {
-    upsert.abort_unless(!(row_exists() && combine_with_or(differences)));
-  }
-  if (policy_ != ConflictPolicy::kReplace) {
-    upsert.skip_unless(!row_exists());
+    set_columns(program.insert(table_.name), true);
+  } else if (added_key_ == nullptr) {
+    OperationBuilder upsert = set_columns(program.upsert(table_.name), true);
+    reject_other_values(upsert);
+    if (policy_ != ConflictPolicy::kReplace) {
+      upsert.skip_unless(!row_exists());
+    }
+  } else {
+    std::vector<Expression> key;
+    key.reserve(key_columns.size());
+    for (const std::string& name : key_columns) {
+      key.push_back(get_value(get_column_index(name)));
+    }
+    const KeySelector selector = by_unique_key(added_key_->name, std::move(key));
+    const OperationBuilder access =
+        policy_ == ConflictPolicy::kReplace && columns_.size() > key_columns.size()
+            ? set_columns(program.update(table_.name, selector), false)
+            : program.read(table_.name, selector);
+    reject_other_values(access);
+    set_columns(program.insert(table_.name), true).only_if(access.get_row_count() == 0);
   }
 }
 

@@ -50,6 +50,10 @@ class BulkLoader {
   // Precondition: has_generated_key(), and no row has been added.
   void set_log(ImportLog& log) { log_ = &log; }
 
+  // Makes the checks that depend on the time zone apply in `zone`, instead of in any.
+  // Precondition: no row has been added.
+  void set_time_zone(absl::TimeZone zone) { time_zone_ = zone; }
+
   // Makes `loader_count` loaders of the table together send as many batches at a time as one does.
   // Precondition: no row has been added.
   void share_concurrency(std::size_t loader_count) {
@@ -57,6 +61,8 @@ class BulkLoader {
     max_sent_batch_count_ = std::max<std::size_t>(queues_.size() / loader_count, 2);
   }
 
+  // Returns true if a dry run rejects `row`, without the rows that are not written yet.
+  [[nodiscard]] bool would_reject_row(ByteView row);
   // Waits while too many rows are unwritten. Returns the error that ended the load, if any.
   Status add_row(ByteView row, std::uint64_t number);
   // Like add_row, with the number 0. get_error and finish report an error.
@@ -67,8 +73,9 @@ class BulkLoader {
   Status finish();
 
   [[nodiscard]] const LoadCounts& get_counts() const { return counts_; }
+  // Returns true if the rows have no key, so that each is new.
   [[nodiscard]] bool has_generated_key() const {
-    return std::ranges::count(key_indexes_, columns_.size()) > 0;
+    return !has_stored_key() && added_key_ == nullptr;
   }
   [[nodiscard]] const Status& get_error() const { return error_; }
 
@@ -79,10 +86,15 @@ class BulkLoader {
     RowList open_batch;
     GroupId group;  // Selects the window. It is that of the last row, unless keys are generated.
     TimePoint first_refusal_time = kNever;
-    // If it is an error, the first batch is one row that has violated a check in UTC.
-    Status check_violation;
+    bool tries_other_zones = false;  // The first batch is one row that has violated a check in UTC.
   };
 
+  [[nodiscard]] bool has_stored_key() const {
+    return std::ranges::count(key_indexes_, columns_.size()) == 0;
+  }
+  [[nodiscard]] std::size_t get_column_index(const std::string& name) const {
+    return std::ranges::find(columns_, name) - columns_.begin();
+  }
   Queue& choose_queue(ByteView row);
   void seal_batch(Queue& queue);
   void schedule_first_batch(Queue& queue);
@@ -100,11 +112,13 @@ class BulkLoader {
   RowList take_first_batch(Queue& queue);
   void prepend_halves(Queue& queue, const RowList& batch);
   void poll_client(Duration max_wait);
-  const PreparedTransaction& get_transaction(std::size_t row_count);
-  // Appends its further parameters to `values_`, which has those of one row.
-  const PreparedTransaction& prepare_any_zone_transaction();
-  void add_operation(Program& program) const;
-  void add_log_operation(Program& program) const;
+  [[nodiscard]] Status explain_rejection(const RowList& batch, const Status& reason);
+  ZoneConditions& get_zone_conditions();
+  // `values` start with those of `row_count` rows. With `has_shifts`, this appends the parameters
+  // of their ZoneConditions.
+  const PreparedTransaction& prepare_transaction(std::size_t row_count, bool has_shifts,
+                                                 bool has_log, std::vector<ValueView>& values);
+  void add_operations(Program& program, std::size_t row_index) const;
 
   Client& client_;
   const TableSchema table_;
@@ -112,6 +126,9 @@ class BulkLoader {
   const ConflictPolicy policy_;
   const RejectionHandler handle_rejection_;
   std::vector<std::size_t> key_indexes_;  // In `columns_`, of the primary key; its size if absent.
+  // The primary key from ALTER TABLE, which is a unique key beside a generated one. May be null.
+  const UniqueKeySchema* added_key_ = nullptr;
+  std::optional<absl::TimeZone> time_zone_;
   ImportLog* log_ = nullptr;
   std::vector<Queue> queues_;
   std::size_t max_sent_batch_count_ = queues_.size();
@@ -119,9 +136,9 @@ class BulkLoader {
   std::map<GroupId, LoadWindow> windows_;
   std::deque<Queue*> ready_queues_;  // They wait for max_sent_batch_count_ or for their window.
   std::deque<std::pair<TimePoint, Queue*>> retries_;
-  std::map<std::size_t, PreparedTransaction> transaction_by_row_count_;
+  // By the first three arguments of prepare_transaction.
+  std::map<std::tuple<std::size_t, bool, bool>, PreparedTransaction> transactions_;
   std::optional<ZoneConditions> zone_conditions_;
-  std::optional<PreparedTransaction> any_zone_transaction_;
   // Reads one key. Without it, the latency of the batch itself is the sample.
   std::optional<PreparedTransaction> probe_;
   std::size_t sent_probe_count_ = 0;

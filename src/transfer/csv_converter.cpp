@@ -8,7 +8,6 @@
 
 #include "common/errors.h"
 #include "engine/program/conversion.h"
-#include "engine/program/table.h"
 #include "transfer/formula_guard.h"
 #include "transfer/schema_text.h"
 
@@ -50,11 +49,13 @@ Result<CsvConverter> CsvConverter::create(const TableSchema& table,
   CsvConverter converter(dialect, conventions);
   for (const std::string& name : header) {
     converter.columns_.emplace_back();
+    converter.formats_.emplace_back();
     converter.is_ignored_.push_back(
         std::ranges::count(ignored_names, normalize_name(name), normalize_name) > 0);
     if (!name.empty() && !converter.is_ignored_.back()) {
       TESSDB_ASSIGN_OR_RETURN(column,
                               match_column(table, std::string(converter.remove_guard(name))));
+      converter.formats_.back() = gateway::ColumnFormat::find_format(column);
       converter.columns_.back() = std::move(column);
     }
   }
@@ -119,7 +120,6 @@ ConvertedChunk CsvConverter::convert_chunk(const CsvChunk& chunk) const {
           converted.row_errors.push_back(fmt::format("line {}, {}", line, status.get_message()));
         }
       });
-  find_max_sequence_values(converted);
   return converted;
 }
 
@@ -182,23 +182,13 @@ bool CsvConverter::accepts_null_row(std::size_t field_count) const {
          });
 }
 
-void CsvConverter::find_max_sequence_values(ConvertedChunk& chunk) const {
-  std::vector<ValueView> values;
-  for (std::size_t value_index = 0; value_index < field_order_.size(); ++value_index) {
-    const std::optional<ColumnSchema>& column = columns_[field_order_[value_index]];
-    const bool has_own_values =
-        column && column->type == ValueType::kInt64 && has_sequence(*column);
-    for (std::size_t index = 0; has_own_values && index < chunk.rows.size(); ++index) {
-      decode_values(chunk.rows.get_row(index), values);
-      std::int64_t& max_value = chunk.max_sequence_values[column->name];
-      max_value = std::max(max_value, values[value_index].get_bits());
-    }
-  }
-}
-
 // Fitting the value here gives an error its line and column, and a row its final key.
-Result<ValueView> CsvConverter::convert_field(const ColumnSchema& column, std::string_view text,
+Result<ValueView> CsvConverter::convert_field(std::size_t index, std::string_view text,
                                               Buffer& scratch, ScratchArena& arena) const {
+  const ColumnSchema& column = columns_[index].value();
+  if (const std::optional<gateway::ColumnFormat>& format = formats_[index]) {
+    return parse_sql_value(*format, column.get_type(), text, conventions_, scratch);
+  }
   TESSDB_ASSIGN_OR_RETURN(value, parse_value(column.get_type(), text, conventions_, scratch));
   Status error;
   const ValueView fitted = fit_value(value, column.modifier, arena, error);
@@ -235,7 +225,7 @@ Status CsvConverter::convert_record(std::span<const CsvField> fields, Buffer& ro
                      "text if it is, and otherwise --format csv",
                      quote_excerpt(*text));
     } else if (text) {
-      value = column ? convert_field(*column, *text, scratch, arena)
+      value = column ? convert_field(index, *text, scratch, arena)
                      : Status(ErrorCode::kInvalidArgument, "the field is not empty");
     } else if (column && !column->is_nullable) {
       value =

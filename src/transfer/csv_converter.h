@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "engine/program/scratch_arena.h"
 #include "tessdb/schema.h"
 #include "transfer/csv_reader.h"
@@ -27,10 +25,9 @@ struct ReadingCounts {
 };
 
 struct ConvertedChunk {
-  RowList rows;                                             // Each row's number is its line.
-  std::vector<std::string> row_errors;                      // Each starts with "line N".
-  Status file_error;                                        // Ends the import after `rows`.
-  std::map<std::string, std::int64_t> max_sequence_values;  // By column.
+  RowList rows;                         // Each row's number is its line.
+  std::vector<std::string> row_errors;  // Each starts with "line N".
+  Status file_error;                    // Ends the import after `rows`.
   ReadingCounts readings;
 };
 
@@ -62,14 +59,14 @@ class CsvConverter {
                                             ReadingCounts& readings) const;
   Status convert_record(std::span<const CsvField> fields, Buffer& row, Buffer& scratch,
                         ScratchArena& arena, ReadingCounts& readings) const;
-  Result<ValueView> convert_field(const ColumnSchema& column, std::string_view text,
-                                  Buffer& scratch, ScratchArena& arena) const;
-  void find_max_sequence_values(ConvertedChunk& chunk) const;
+  Result<ValueView> convert_field(std::size_t index, std::string_view text, Buffer& scratch,
+                                  ScratchArena& arena) const;
 
   CsvDialect dialect_;
   TextConventions conventions_;
-  // Both are parallel to the header. A field that is ignored or has no name has no column.
+  // These are parallel to the header. A field that is ignored or has no name has no column.
   std::vector<std::optional<ColumnSchema>> columns_;
+  std::vector<std::optional<gateway::ColumnFormat>> formats_;
   std::vector<bool> is_ignored_;
   // The header's indexes in the order of the table's columns, then those without a column. So the
   // hash of a row does not depend on the order of the file's columns.

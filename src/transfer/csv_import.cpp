@@ -3,10 +3,10 @@
 #include <future>
 
 #include "common/errors.h"
-#include "engine/program/sequences.h"
 #include "transfer/csv_converter.h"
 #include "transfer/import_repetition.h"
 #include "transfer/progress.h"
+#include "transfer/sequence_advancer.h"
 
 namespace tessdb::transfer {
 namespace {
@@ -41,9 +41,6 @@ void append_chunk(ConvertedChunk& chunk, const ConvertedChunk& next) {
   }
   std::ranges::copy(next.row_errors, std::back_inserter(chunk.row_errors));
   chunk.file_error = next.file_error;
-  for (const auto& [column, value] : next.max_sequence_values) {
-    chunk.max_sequence_values[column] = std::max(chunk.max_sequence_values[column], value);
-  }
   chunk.readings.add(next.readings);
 }
 
@@ -58,22 +55,29 @@ class CsvImport {
   Status run(Client& client, const std::function<Status()>& report_success) {
     TESSDB_ASSIGN_OR_RETURN(table, client.describe_table(options_.table));
     TESSDB_ASSIGN_OR_RETURN(converter, create_converter(table));
+    TESSDB_ASSIGN_OR_RETURN(
+        sequences, SequenceAdvancer::create(client, table.name, converter.list_column_names()));
     BulkLoader loader(client, table, converter.list_column_names(), options_.conflict_policy,
-                      [this](std::uint64_t line, const Status& reason) {
+                      [&](std::uint64_t line, const Status& reason) {
+                        sequences.record_rejection(line);
                         return reject_row(fmt::format("line {}: {}", line, reason.get_message()));
                       });
+    if (options_.conventions.time_zone) {
+      loader.set_time_zone(*options_.conventions.time_zone);
+    }
     if (loader.has_generated_key()) {
       TESSDB_ASSIGN_OR_RETURN(log, ImportLog::open(client, table.name, path_));
       loader.set_log(log_.emplace(std::move(log)));
     }
     // The rows before an error in the file are still written.
-    const Status input_status = load_chunks(client, converter, loader);
+    const Status input_status = load_chunks(client, converter, loader, sequences);
     const Status load_status = loader.finish();
     report_.counts = loader.get_counts();
     report_.counts.skipped_count += stored_row_count_;
     print_readings();
     TESSDB_RETURN_IF_ERROR(input_status);
     TESSDB_RETURN_IF_ERROR(load_status);
+    TESSDB_RETURN_IF_ERROR(sequences.finish());
     if (report_.rejected_count > 0) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} rows were rejected; correct them and import the file again{}",
@@ -153,7 +157,8 @@ class CsvImport {
     }
   }
 
-  Status load_chunks(Client& client, const CsvConverter& converter, BulkLoader& loader) {
+  Status load_chunks(Client& client, const CsvConverter& converter, BulkLoader& loader,
+                     SequenceAdvancer& sequences) {
     Conversions conversions;
     while (true) {
       std::optional<ConvertedChunk> chunk = take_chunk(converter, conversions);
@@ -167,14 +172,7 @@ class CsvImport {
                                      *log_));
         omitted_rows_ = std::move(rows);
       }
-      // Later inserts must not generate the values that the file has. The rows may commit after a
-      // cluster recovery, so the advance must be durable first.
-      for (const auto& [column, value] : chunk->max_sequence_values) {
-        TESSDB_RETURN_IF_ERROR(client
-                                   .execute(build_sequence_advance(options_.table, column), {value},
-                                            {.waits_for_durability = true})
-                                   .get_status());
-      }
+      TESSDB_RETURN_IF_ERROR(sequences.advance_before_rows(chunk->rows, loader));
       TESSDB_RETURN_IF_ERROR(load_chunk(*chunk, loader));
     }
   }

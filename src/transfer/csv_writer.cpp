@@ -16,6 +16,7 @@ Result<CsvWriter> CsvWriter::create(const TableSchema& table, std::vector<std::s
   for (const std::string& name : column_names) {
     TESSDB_ASSIGN_OR_RETURN(column, find_column(table, name));
     writer.variants_.push_back(column->modifier.variant);
+    writer.sql_formats_.push_back(gateway::ColumnFormat::find_format(*column));
   }
   writer.format_ = format;
   writer.column_names_ = std::move(column_names);
@@ -32,8 +33,13 @@ void CsvWriter::append_header(Buffer& output) {
 void CsvWriter::append_row(Buffer& output, std::span<const ValueView> values) {
   TESSDB_CHECK(values.size() == variants_.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
+    const std::optional<gateway::ColumnFormat>& format = sql_formats_[index];
     if (values[index].get_type() == ValueType::kText) {
       append_text_field(output, values[index].get_string());
+    } else if (const std::optional<std::string> text = format && !values[index].is_null()
+                                                           ? format->format_value(values[index])
+                                                           : std::nullopt) {
+      append_quoted_field(output, *text);
     } else {
       append_value_text(output, values[index], variants_[index]);
     }
@@ -42,12 +48,16 @@ void CsvWriter::append_row(Buffer& output, std::span<const ValueView> values) {
 }
 
 void CsvWriter::append_text_field(Buffer& output, std::string_view text) {
-  constexpr std::string_view kEndOfCopyData = "\\.";
   std::string guarded;
   if (format_.guards_formulas && needs_formula_guard(text)) {
     text = guarded.append(kFormulaGuard).append(text);
     ++guarded_field_count_;
   }
+  append_quoted_field(output, text);
+}
+
+void CsvWriter::append_quoted_field(Buffer& output, std::string_view text) const {
+  constexpr std::string_view kEndOfCopyData = "\\.";
   // A reader may split the line at another delimiter, and find a formula after it.
   const bool has_delimiter = std::ranges::any_of(
       text, [](char byte) { return byte == ',' || byte == ';' || byte == '\t' || byte == '|'; });

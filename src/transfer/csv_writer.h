@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "gateway/catalog/tool_columns.h"
 #include "tessdb/schema.h"
 
 namespace tessdb::transfer {
@@ -30,11 +31,13 @@ class CsvWriter {
   CsvWriter() = default;
 
   void append_text_field(Buffer& output, std::string_view text);
+  void append_quoted_field(Buffer& output, std::string_view text) const;
   void append_terminator(Buffer& output, std::size_t column_index) const;
 
   CsvFormat format_;
   std::vector<std::string> column_names_;
-  std::vector<TypeVariant> variants_;  // Parallel to `column_names_`.
+  std::vector<TypeVariant> variants_;  // Parallel to `column_names_`, like the next one.
+  std::vector<std::optional<gateway::ColumnFormat>> sql_formats_;
   std::uint64_t guarded_field_count_ = 0;
 };
 

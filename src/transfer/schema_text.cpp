@@ -35,7 +35,10 @@ std::string strip_spaces(const std::string& text) {
 
 Result<Value> parse_column_value(const ColumnSchema& column, std::string_view text) {
   Buffer scratch;
-  const Result<ValueView> value = parse_value(column.get_type(), text, {}, scratch);
+  const auto format = gateway::ColumnFormat::find_format(column);
+  const Result<ValueView> value =
+      format ? parse_sql_value(*format, column.get_type(), text, {}, scratch)
+             : parse_value(column.get_type(), text, {}, scratch);
   if (!value.is_ok()) {
     return make_error(value.get_code(), "column {}: {}", column.name,
                       value.get_status().get_message());

@@ -164,6 +164,23 @@ Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
   return make_parse_error(text, "UTF-8 without a zero byte; convert other encodings with iconv");
 }
 
+Result<ValueView> parse_sql_value(const gateway::ColumnFormat& format,
+                                  const ColumnType& stored_type, std::string_view text,
+                                  const TextConventions& conventions, Buffer& scratch) {
+  const Result<Value> value = format.parse_text(text, conventions.time_zone);
+  if (value.is_ok()) {
+    return value->get_type() == ValueType::kInt64 ? ValueView(value->get_int64())
+                                                  : store_value(value, scratch);
+  }
+  if (stored_type.type != ValueType::kText) {
+    if (Result<ValueView> stored = parse_value(stored_type, text, conventions, scratch);
+        stored.is_ok() && format.format_value(*stored)) {
+      return stored;
+    }
+  }
+  return value.get_status();
+}
+
 void append_value_text(Buffer& output, ValueView value, TypeVariant variant) {
   switch (value.get_type()) {
     case ValueType::kNull:

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "common/buffer.h"
+#include "gateway/catalog/tool_columns.h"
 #include "tessdb/status.h"
 #include "tessdb/value.h"
 
@@ -25,6 +26,12 @@ struct TextConventions {
 // The result refers to `text` or to `scratch`. An error names the value and the expected form.
 Result<ValueView> parse_value(const ColumnType& type, std::string_view text,
                               const TextConventions& conventions, Buffer& scratch);
+
+// Like parse_value, for a type that only SQL knows. It also reads the stored form of a valid value,
+// which release 0.5.0 has exported.
+Result<ValueView> parse_sql_value(const gateway::ColumnFormat& format,
+                                  const ColumnType& stored_type, std::string_view text,
+                                  const TextConventions& conventions, Buffer& scratch);
 
 // Appends a form that parse_value reads back exactly; nothing for null.
 void append_value_text(Buffer& output, ValueView value,

@@ -1,6 +1,7 @@
 #include "transfer/zone_conditions.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/time/clock.h>
 
 #include "common/errors.h"
 #include "common/time.h"
@@ -44,22 +45,31 @@ std::vector<absl::TimeZone> list_session_zones() {
 }  // namespace
 
 ZoneConditions::ZoneConditions(const TableSchema& table, const std::vector<std::string>& columns,
-                               std::uint32_t first_parameter)
-    : zones_(list_session_zones()), parameters_(columns.size()) {
+                               std::optional<absl::TimeZone> zone)
+    : zones_(zone ? std::vector{*zone} : list_session_zones()), parameters_(columns.size()) {
   for (const CheckSchema& check : table.checks) {
-    if (!depends_on_time_zone(check.condition)) {
-      continue;
+    if (depends_on_time_zone(check.condition)) {
+      definitions_.push_back(check);
+      add_local_check(check.condition, table, columns);
     }
-    add_local_check(check.condition, table, columns);
-    std::vector<Expression>& alternatives = alternatives_.emplace_back();
+  }
+}
+
+std::vector<std::vector<Expression>> ZoneConditions::list_alternatives(
+    std::uint32_t first_parameter) const {
+  std::vector<std::vector<Expression>> lists;
+  for (const CheckSchema& check : definitions_) {
+    std::vector<Expression>& alternatives = lists.emplace_back();
     alternatives.push_back(replace_conversions(
         check.condition, [&](bool /*is_to_local_time*/) { return parameter(first_parameter++); }));
-    for (std::chrono::microseconds offset = -12h; offset <= 14h; offset += 15min) {
+    for (std::chrono::microseconds offset = -12h; zones_.size() > 1 && offset <= 14h;
+         offset += 15min) {
       alternatives.push_back(replace_conversions(check.condition, [&](bool is_to_local_time) {
         return Expression((is_to_local_time ? offset : -offset).count());
       }));
     }
   }
+  return lists;
 }
 
 void ZoneConditions::add_local_check(const Expression& check, const TableSchema& table,
@@ -95,27 +105,36 @@ void ZoneConditions::add_local_check(const Expression& check, const TableSchema&
 std::span<const ValueView> ZoneConditions::find_shifts(std::span<const ValueView> row) {
   std::ranges::copy(row, parameters_.begin());
   const auto zone = std::ranges::find_if(
-      zones_, [this](absl::TimeZone candidate) { return passes_checks(candidate); });
+      zones_, [this](absl::TimeZone candidate) { return evaluate_checks(candidate) == nullptr; });
   if (zone != zones_.end()) {
     std::swap(*zone, zones_.front());
   }
   return std::span(parameters_).last(conversions_.size());
 }
 
-bool ZoneConditions::passes_checks(absl::TimeZone zone) {
+const CheckSchema* ZoneConditions::find_violated_check(std::span<const ValueView> row) {
+  find_shifts(row);
+  return evaluate_checks(zones_.front());
+}
+
+const CheckSchema* ZoneConditions::evaluate_checks(absl::TimeZone zone) {
   ValueView* shift = &parameters_[parameters_.size() - conversions_.size()];
   for (const auto& [operand, is_to_local_time] : conversions_) {
     evaluator_.reset(&expressions_, parameters_);
-    // An operand in a branch that is not taken may fail.
-    const ValueView time = evaluator_.evaluate_expression(operand);
-    *shift++ = evaluator_.has_failed() || time.get_type() != ValueType::kTimestamp ? 0
-               : is_to_local_time ? text::get_shift_to_local_time(time.get_timestamp(), zone)
-                                  : text::get_shift_from_local_time(time.get_timestamp(), zone);
+    // An operand in a branch that is not taken may fail. A computed default is the current time.
+    const ValueView value = evaluator_.evaluate_expression(operand);
+    const Timestamp time =
+        evaluator_.has_failed() || value.get_type() != ValueType::kTimestamp
+            ? Timestamp(std::chrono::microseconds(absl::ToUnixMicros(absl::Now())))
+            : value.get_timestamp();
+    *shift++ = is_to_local_time ? text::get_shift_to_local_time(time, zone)
+                                : text::get_shift_from_local_time(time, zone);
   }
   evaluator_.reset(&expressions_, parameters_);
-  return std::ranges::none_of(checks_, [&](ExpressionId check) {
+  const auto violated = std::ranges::find_if(checks_, [&](ExpressionId check) {
     return evaluator_.evaluate_expression(check) == ValueView(false) || evaluator_.has_failed();
   });
+  return violated == checks_.end() ? nullptr : &definitions_[violated - checks_.begin()];
 }
 
 }  // namespace tessdb::transfer

@@ -3,7 +3,6 @@
 The file has text that is no JSON for a jsonb column, and numbers outside a day for a time column.
 Control: the file has only its valid row.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import run_reproduction

@@ -2,7 +2,6 @@
 
 The table has a uuid, a time, an interval and an array. Control: these columns are text.
 """
-# Known issue: expected to fail.
 
 import psycopg
 

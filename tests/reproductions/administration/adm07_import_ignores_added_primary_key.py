@@ -3,7 +3,6 @@
 The table gets its primary key from ALTER TABLE, as in every pg_dump file. Control: the key is part
 of CREATE TABLE.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster
 from reproductions.common import run_reproduction

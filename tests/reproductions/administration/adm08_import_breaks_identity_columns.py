@@ -3,7 +3,6 @@
 One table has START WITH 1500000000, and one gets its identity from ALTER TABLE, as in a pg_dump
 file. Control: both have a plain identity in CREATE TABLE.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import require, run_reproduction

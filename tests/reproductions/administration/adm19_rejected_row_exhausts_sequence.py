@@ -3,7 +3,6 @@
 One row has the key 2147483647 and violates a check, so the import rejects it. Control: that row has
 the key 2.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster, try_statement
 from reproductions.common import require, run_reproduction

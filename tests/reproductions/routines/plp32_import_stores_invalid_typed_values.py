@@ -4,7 +4,6 @@ The import stores a jsonb value that is not JSON, a time of 277 hours, and bytes
 null in NOT NULL interval and array columns. Each later query of that JSON column fails. Valid jsonb
 is not normalized, and keeps a duplicate key. The control imports valid values in normal form.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_reproduction
 

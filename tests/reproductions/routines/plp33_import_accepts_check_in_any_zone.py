@@ -4,7 +4,6 @@ With `--time-zone UTC`, a call at noon on 31 January is imported with the billin
 because some zone satisfies `start_time::date = billing_day`. Each UPDATE of that row then fails.
 The control has a billing day that no zone permits.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_reproduction
 

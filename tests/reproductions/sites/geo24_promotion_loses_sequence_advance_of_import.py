@@ -3,7 +3,6 @@
 The import reads rows of 2 KB from a pipe, with descending keys. The standby stalls, and the
 primary's site is lost while the command waits for more input. --control does not stall the standby.
 """
-# Known issue: expected to fail.
 
 import os
 import signal
