@@ -209,7 +209,7 @@ Status remove_old_password(const UserOptions& /*options*/, UserSession& session)
 
 // An absent node may have the user from an addition that failed, so the removal is stored anyway.
 Status remove_user(const UserOptions& /*options*/, UserSession& session) {
-  const Status existence = session.find_user().get_status();
+  Status existence = session.find_user().get_status();
   TESSDB_RETURN_IF_ERROR(session.set_user(std::nullopt));
   return existence;
 }

@@ -1,7 +1,6 @@
 #include "engine/transaction/grant_checker.h"
 
 #include "common/errors.h"
-#include "tessdb/limits.h"
 
 namespace tessdb {
 
@@ -43,13 +42,8 @@ Status GrantChecker::check_program(const Message& message, InternedProgram& prog
     required = derive_required_grants(program.encoded);
   }
   TESSDB_RETURN_IF_ERROR(check_grants(message, required.grants));
-  if (required.is_sequence_reservation && !is_ordinary_reservation(parameters, generation)) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "user {} needs the role write for anything but a reservation of up to {} "
-                      "sequence values",
-                      message.user, kMaxParameterCount);
-  }
-  return {};
+  return required.is_sequence_reservation ? check_reservation_parameters(parameters, generation)
+                                          : Status();
 }
 
 Status GrantChecker::check_scan(const Message& message) {

@@ -12,7 +12,7 @@ class GrantChecker {
   // `process` outlives the checker.
   explicit GrantChecker(const ProcessControl& process) : process_(process) {}
 
-  // These fail with kPermissionDenied.
+  // These fail with kPermissionDenied, or with kUnavailable if the request may pass later.
   Status check_writer(const Message& message);
   Status check_program(const Message& message, InternedProgram& program, ByteView parameters,
                        std::uint32_t generation);

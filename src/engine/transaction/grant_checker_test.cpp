@@ -69,7 +69,7 @@ TEST_P(GrantCheckerTest, EachOperationNeedsExactlyItsPrivileges) {
   }
 }
 
-TEST_P(GrantCheckerTest, SequenceOnlyAdvancesByReservations) {
+TEST_P(GrantCheckerTest, SequenceOnlyAdvances) {
   cluster_.send_schema_change(
       CreateTable{{.name = "call",
                    .columns = {{.name = "id", .computed_default = next_value()}},
@@ -78,7 +78,7 @@ TEST_P(GrantCheckerTest, SequenceOnlyAdvancesByReservations) {
   const Program reservation = build_sequence_reservation("call", "id", kSequenceMargins.back());
   EXPECT_EQ(is_permitted(reservation, {10, 1, {}}), granted_.contains(kInsert));
   EXPECT_FALSE(is_permitted(reservation, {-10, 1, {}}));
-  EXPECT_FALSE(is_permitted(build_sequence_advance("call", "id"), {1000}));
+  EXPECT_EQ(is_permitted(build_sequence_advance("call", "id"), {1000}), granted_.contains(kUpdate));
 }
 
 }  // namespace

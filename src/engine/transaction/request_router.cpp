@@ -241,7 +241,11 @@ bool RequestRouter::has_current_users(const Message& message) const {
 
 bool RequestRouter::admit_if_permitted(const Requester& requester, const Status& permission) {
   if (!permission.is_ok()) {
-    environment_.refuse_request(requester, RefusalReason::kInvalid, permission);
+    environment_.refuse_request(requester,
+                                permission.get_code() == ErrorCode::kUnavailable
+                                    ? RefusalReason::kNotServing
+                                    : RefusalReason::kInvalid,
+                                permission);
   }
   return permission.is_ok();
 }

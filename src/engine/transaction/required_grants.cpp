@@ -1,5 +1,6 @@
 #include "engine/transaction/required_grants.h"
 
+#include "common/errors.h"
 #include "engine/program/codecs.h"
 #include "engine/program/expression_rewriting.h"
 #include "engine/program/opcode_table.h"
@@ -50,26 +51,35 @@ void add_required_grants(Operation& operation, Grants& grants) {
   }
 }
 
-bool is_sequence_reservation(const Program& program, ByteView encoded_program) {
+// Recognizes the two programs with which libraries write a sequence.
+std::optional<RequiredGrants> derive_sequence_grants(const Program& program,
+                                                     ByteView encoded_program) {
   if (program.operations.size() != 1) {
-    return false;
+    return std::nullopt;
   }
   const Operation& operation = program.operations.front();
   if (!operation.table.ends_with(kSequencesSuffix) || operation.key.values.size() != 1 ||
       operation.key.values.front().get_nodes().size() != 1) {
-    return false;
+    return std::nullopt;
   }
-  const ValueView column = operation.key.values.front().get_nodes().front().value.get_view();
-  return column.get_type() == ValueType::kText &&
-         std::ranges::any_of(kSequenceMargins, [&](std::int64_t margin) {
-           const auto is_match = [&](ReservationVersion version) {
-             return encoded_program == encode_to_string(build_sequence_reservation(
-                                           get_sequence_owner(operation.table),
-                                           std::string(column.get_string()), margin, version));
-           };
-           return is_match(ReservationVersion::kProtocol6) ||
-                  is_match(ReservationVersion::kProtocol5);
-         });
+  const ValueView key = operation.key.values.front().get_nodes().front().value.get_view();
+  if (key.get_type() != ValueType::kText) {
+    return std::nullopt;
+  }
+  const std::string table = get_sequence_owner(operation.table);
+  const std::string column(key.get_string());
+  if (encoded_program == encode_to_string(build_sequence_advance(table, column))) {
+    return RequiredGrants{{{Privilege::kUpdate, table}}};  // As for setval.
+  }
+  for (const std::int64_t margin : kSequenceMargins) {
+    for (const auto version : {ReservationVersion::kProtocol5, ReservationVersion::kProtocol6}) {
+      if (encoded_program ==
+          encode_to_string(build_sequence_reservation(table, column, margin, version))) {
+        return RequiredGrants{{{Privilege::kInsert, table}}, true};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -78,8 +88,8 @@ RequiredGrants derive_required_grants(ByteView encoded_program) {
   Decoder decoder(encoded_program);
   decoder.set_memory_limit(kMaxProgramMemory);
   auto program = decoder.read<Program>();
-  if (is_sequence_reservation(program, encoded_program)) {
-    return {{{Privilege::kInsert, get_sequence_owner(program.operations.front().table)}}, true};
+  if (std::optional<RequiredGrants> required = derive_sequence_grants(program, encoded_program)) {
+    return *std::move(required);
   }
   Grants grants;
   for (Operation& operation : program.operations) {
@@ -90,15 +100,23 @@ RequiredGrants derive_required_grants(ByteView encoded_program) {
   return {{grants.begin(), grants.end()}};
 }
 
-bool is_ordinary_reservation(ByteView parameters, std::uint32_t generation) {
+Status check_reservation_parameters(ByteView parameters, std::uint32_t generation) {
   Decoder decoder(parameters);
-  const auto read_in_range = [&](std::int64_t maximum) {
-    const auto value = decoder.read<ValueView>();
-    return value.get_type() == ValueType::kInt64 && value.get_int64() >= 0 &&
-           value.get_int64() <= maximum;
-  };
+  const auto value_count = decoder.read<ValueView>();
+  const auto named_generation = decoder.read<ValueView>();
+  if (value_count.get_type() != ValueType::kInt64 ||
+      named_generation.get_type() != ValueType::kInt64 || value_count.get_int64() < 0 ||
+      value_count.get_int64() > std::int64_t{kMaxParameterCount}) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "anything but a reservation of up to {} sequence values needs the role write",
+                      kMaxParameterCount);
+  }
   // A client can learn of the next generation before this worker does.
-  return read_in_range(kMaxParameterCount) && read_in_range(std::int64_t{generation} + 1);
+  if (named_generation.get_int64() > generation) {
+    return make_error(ErrorCode::kUnavailable, "the reservation names generation {}; expected {}",
+                      named_generation.get_int64(), generation);
+  }
+  return {};
 }
 
 }  // namespace tessdb

@@ -6,6 +6,7 @@
 
 #include "common/buffer.h"
 #include "protocol/access.h"
+#include "tessdb/status.h"
 
 namespace tessdb {
 
@@ -18,8 +19,8 @@ struct RequiredGrants {
 // A malformed program does not compile, so it needs none.
 RequiredGrants derive_required_grants(ByteView encoded_program);
 
-// Returns true if a sequence reservation with `parameters` does only what insertions could do in a
-// cluster of `generation`.
-bool is_ordinary_reservation(ByteView parameters, std::uint32_t generation);
+// Fails unless a sequence reservation with `parameters` does only what insertions could do in a
+// cluster of `generation`. After kUnavailable, it may pass later.
+Status check_reservation_parameters(ByteView parameters, std::uint32_t generation);
 
 }  // namespace tessdb

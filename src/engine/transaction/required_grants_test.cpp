@@ -63,23 +63,24 @@ TEST(RequiredGrantsTest, InsertPermitsTheReservationOfEarlierLibraries) {
 TEST(RequiredGrantsTest, NoPrivilegeOnATablePermitsAnotherWriteOfItsSequences) {
   Program erasure = build_sequence_reservation("t", "id", 128);
   erasure.erase("t.$sequences", {"id"});
-  for (const Program& program :
-       {erasure, build_sequence_reservation("t", "id", -500), build_sequence_advance("t", "id")}) {
+  for (const Program& program : {erasure, build_sequence_reservation("t", "id", -500)}) {
     EXPECT_NE(describe_grants(program).find("update:t.$sequences"), std::string::npos);
   }
+  EXPECT_EQ(describe_grants(build_sequence_advance("t", "id")), "update:t ");
   EXPECT_EQ(describe_grants(build_sequence_read("t", "id")), "select:t ");
 }
 
 TEST(RequiredGrantsTest, ReservationNeitherLowersNorExhaustsASequence) {
   const auto is_ordinary = [](ValueView count, ValueView generation) {
-    return is_ordinary_reservation(encode_to_string(count, generation, ValueView()), 3);
+    return check_reservation_parameters(encode_to_string(count, generation, ValueView()), 3)
+        .is_ok();
   };
   EXPECT_TRUE(is_ordinary(1000, 3));
   EXPECT_FALSE(is_ordinary(-1, 3));
   EXPECT_FALSE(is_ordinary(-1.5, 3));
   EXPECT_FALSE(is_ordinary({}, 3));
   EXPECT_FALSE(is_ordinary(INT32_MAX, 3));
-  EXPECT_FALSE(is_ordinary(1, 1000));
+  EXPECT_FALSE(is_ordinary(1, 4));
 }
 
 }  // namespace

@@ -1,0 +1,3 @@
+# CHK11
+
+See [CHK10](CHK10.md).
