@@ -143,19 +143,49 @@ std::shared_ptr<Plan> PlanningState::plan_nested(const ParseNode& select, OuterS
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "WITH clause containing a data-modifying statement must be at the top level");
   }
-  plan.has_subqueries = true;
-  plan.required_grants.insert(nested_plan->required_grants.begin(),
-                              nested_plan->required_grants.end());
-  plan.calls_routines |= nested_plan->calls_routines;
-  plan.has_locking_subquery |= nested_plan->locks_rows();
-  std::ranges::copy(nested_plan->tables, std::back_inserter(dependencies_));
-  if (nested_plan->fallback) {
-    plan.add_fallback(*nested_plan->fallback);
-  }
+  add_nested_plan(*nested_plan);
   return nested_plan;
 }
 
-std::shared_ptr<const Plan> PlanningState::plan_view(const ParseNode& select) const {
+void PlanningState::add_nested_plan(const Plan& nested_plan) {
+  plan.has_subqueries = true;
+  plan.required_grants.insert(nested_plan.required_grants.begin(),
+                              nested_plan.required_grants.end());
+  plan.calls_routines |= nested_plan.calls_routines;
+  plan.has_locking_subquery |= nested_plan.locks_rows();
+  std::ranges::copy(nested_plan.tables, std::back_inserter(dependencies_));
+  if (nested_plan.fallback) {
+    plan.add_fallback(*nested_plan.fallback);
+  }
+}
+
+PlanningState& PlanningState::get_statement_state() {
+  PlanningState& owner = get_context_owner();
+  return owner.view_user_ != nullptr ? owner.view_user_->get_statement_state() : owner;
+}
+
+std::shared_ptr<const Plan> PlanningState::get_view_plan(const std::string& definition,
+                                                         const ParseNode& select) {
+  std::shared_ptr<const Plan>& view_plan =
+      get_statement_state().view_plans_[{view_depth, definition}];
+  if (!view_plan) {
+    view_plan = plan_view(select);
+  }
+  return view_plan;
+}
+
+ExpressionPointer PlanningState::get_view_call(const std::string& definition,
+                                               const ParseNode& select, const NameScope& scope) {
+  ExpressionPointer& call = get_context_owner().view_calls_[{view_depth, definition}];
+  if (call) {
+    add_nested_plan(*call->row_function->branches[0].plan);
+  } else {
+    call = plan_subquery(select, scope, CallMode::kArray);
+  }
+  return call;
+}
+
+std::shared_ptr<const Plan> PlanningState::plan_view(const ParseNode& select) {
   check_memory_growth();
   auto view_plan = std::make_shared<Plan>();
   TranslationContext view_context{context.time, context.assumes_utc};
@@ -163,6 +193,7 @@ std::shared_ptr<const Plan> PlanningState::plan_view(const ParseNode& select) co
   view_context.column_counts = context.column_counts;
   PlanningState state(schema, view_context, policy, *view_plan);
   state.depth_ = depth_;
+  state.view_user_ = this;
   state.initial_view_depth = state.view_depth = view_depth;
   state.plan_queries(select, 0);
   if (!view_context.parameter_types.empty()) {

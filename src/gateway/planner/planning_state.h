@@ -19,8 +19,13 @@ class PlanningState final : public SubqueryPlanner {
   ExpressionPointer plan_subquery(const ParseNode& select, const NameScope& outer,
                                   CallMode mode) override;
   ExpressionPointer plan_union(const ParseNode& select, const NameScope& outer);
-  // Returns the plan of a view's query by itself. It changes nothing of this state.
-  [[nodiscard]] std::shared_ptr<const Plan> plan_view(const ParseNode& select) const;
+  // Returns the plan of a view's query by itself. It changes nothing of `plan` or `context`.
+  [[nodiscard]] std::shared_ptr<const Plan> plan_view(const ParseNode& select);
+  // Like plan_view and plan_subquery, but all uses of the view `definition` share the result.
+  // Otherwise nested views would take exponential time.
+  std::shared_ptr<const Plan> get_view_plan(const std::string& definition, const ParseNode& select);
+  ExpressionPointer get_view_call(const std::string& definition, const ParseNode& select,
+                                  const NameScope& scope);
 
   [[nodiscard]] const SchemaCache& get_schema() const override { return schema; }
   std::vector<SqlTablePointer>& get_dependencies() override { return dependencies_; }
@@ -51,6 +56,15 @@ class PlanningState final : public SubqueryPlanner {
   OuterScope* outer_scope = nullptr;
 
  private:
+  // The number of views around a view, and its definition.
+  using ViewKey = std::pair<std::size_t, std::string>;
+
+  // Returns the outermost state with this `context`, and that of the whole statement.
+  PlanningState& get_context_owner() {
+    return parent != nullptr ? parent->get_context_owner() : *this;
+  }
+  PlanningState& get_statement_state();
+  void add_nested_plan(const Plan& nested_plan);
   void plan_with_queries(const ParseNode& clause);
   void clear_unused_queries();
   [[nodiscard]] bool allows_range_writes() const;
@@ -59,6 +73,9 @@ class PlanningState final : public SubqueryPlanner {
                                     std::vector<SqlType> expected_types = {});
 
   std::size_t depth_ = 0;
+  PlanningState* view_user_ = nullptr;                         // For the state of plan_view.
+  std::map<ViewKey, std::shared_ptr<const Plan>> view_plans_;  // Only of the statement's state.
+  std::map<ViewKey, ExpressionPointer> view_calls_;            // Only of the owner of `context`.
   std::vector<SqlTablePointer>
       dependencies_;  // The tables of `plan` that it does not access itself.
 };

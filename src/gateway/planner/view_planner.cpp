@@ -8,7 +8,6 @@
 namespace tessdb::gateway {
 namespace {
 
-// Each level plans its query twice.
 constexpr std::size_t kMaxViewDepth = 8;
 
 // Returns true if the tables and conditions of a view can become those of the query that uses it.
@@ -63,13 +62,13 @@ NamedValues FromClause::add_view(const std::string& definition, bool may_merge) 
     --state_.view_depth;
     scope_.swap_names(hidden_names);
   };
-  const std::shared_ptr<const Plan> plan = state_.plan_view(select);
+  const std::shared_ptr<const Plan> plan = state_.get_view_plan(definition, select);
   const bool has_set_function = std::ranges::any_of(
       select.get_list("targetList"),
       [&](const ParseNode& target) { return translator_.is_set_function(target["val"]); });
   NamedValues columns = may_merge && !has_set_function && is_mergeable(select, *plan)
                             ? merge_view(select)
-                            : add_call(state_.plan_subquery(select, scope_, CallMode::kArray));
+                            : add_call(state_.get_view_call(definition, select, scope_));
   for (std::size_t index = 0; index < columns.size(); ++index) {
     columns[index].name = plan->get_main_query().output.columns.at(index).name;
   }
