@@ -1,7 +1,6 @@
 #include "cluster/guard/group_prober.h"
 
 #include <limits>
-#include <ranges>
 
 namespace tessdb {
 namespace {
@@ -156,7 +155,9 @@ void GroupProber::record_echo(Group& group, const Message& message, const GuardE
   GuardNumber connected = leader_ && sender.node != kArbitratorId ? echo.round : 0;
   if (const auto entry = group.node_rounds.find(sender.node); entry != group.node_rounds.end()) {
     entry->second = std::max(entry->second, echo.round);
-    connected = std::ranges::min(std::views::values(group.node_rounds));
+    connected = std::ranges::min_element(group.node_rounds, {}, [](const auto& node_round) {
+                  return node_round.second;
+                })->second;
   }
   group.progress.raise_to({connected, contains_member(group.replicas, sender) ? echo.round : 0});
   if (echo.witnessed_group != group.id) [[likely]] {
