@@ -160,7 +160,11 @@ def test_gateway_follows_a_promotion_with_final_outcomes_and_users(sites):
             query_value(connection, "SELECT tessdb_outcome(%s)", lost_id)
         primary.pause_and_kill_nodes(*primary.process_ids)
         standby.start_nodes(*standby.process_ids)
-        wait_until_following(standby)
+        # A node that lagged at its crash cannot complete its disk without the primary.
+        standby.wait_for_status(
+            lambda status: status["role"] == "standby" and status["arbitrator"]["state"] == "live"
+            and any(node.get("complete_disk") for node in status["nodes"]),
+            "a node with the protected epoch")
         promote_standby(standby)
 
         def list_payments():
