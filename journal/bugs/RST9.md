@@ -6,5 +6,5 @@
 - **Fix:** an error is reported as a bad disk, and the files count as unread until they are read. The pieces of a mirror are served from memory until a file has them, so a full disk delays no takeover.
   A failed removal of another file no longer blocks the reading.
 - **Twin:** a data node's successor gave up its predecessor's last records after such an error. It now waits while the view lists that predecessor.
-- **Cost:** an arbitrator that holds a log is not admitted while a witness file stays inaccessible. Damaged and unreadable blocks do not count as that.
+- **Cost:** a promotion that needs a witness file waits while it stays inaccessible. The first version waited in more cases; see [CHK12](CHK12.md). Damaged and unreadable blocks do not count as that.
 - **Tests:** `RecoveryWaitsForFilesThatCannotBeReadYet`, `MirrorIsUsedWhileTheDiskIsFullAndSavedAfterwards` and `RackTakesOverWhileTheDiskIsFull`.

@@ -10,21 +10,30 @@
 #include "cluster/membership/diagnostics.h"
 #include "cluster/membership/takeover_status.h"
 #include "cluster/replication/mirror_health.h"
+#include "cluster/replication/witness_store_messages.h"
 
 namespace tessdb {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr std::string_view kUnreadWitnessFilesReason =
+    "cannot read a witness file, which its log names";
+
+bool is_gauge_set(const NodeStatus& status, std::string_view name) {
+  const auto gauge = status.metrics.find(std::string(name));
+  return gauge != status.metrics.end() && gauge->second > 0;
+}
+
 std::string describe_reason(NodeId node, const ClusterStatus& status) {
-  std::string reason = status.get_reason(node);
-  if (const Result<NodeStatus>& reply = status.get_reply(node); reason.empty() && reply.is_ok()) {
-    const auto gauge = reply->metrics.find(std::string(kIncompleteMirrorsGauge));
-    if (gauge != reply->metrics.end() && gauge->second > 0) {
-      return std::string(kIncompleteMirrorReason);
-    }
+  const Result<NodeStatus>& reply = status.get_reply(node);
+  if (reply.is_ok() && is_gauge_set(*reply, kUnreadWitnessFilesGauge)) {
+    return fmt::format("the process {}", kUnreadWitnessFilesReason);
   }
-  return reason;
+  std::string reason = status.get_reason(node);
+  return reason.empty() && reply.is_ok() && is_gauge_set(*reply, kIncompleteMirrorsGauge)
+             ? std::string(kIncompleteMirrorReason)
+             : reason;
 }
 
 Json describe_process(const ProcessConfig& process, const ClusterStatus& status) {
@@ -117,6 +126,16 @@ Json describe_wait(const std::string& config_path, const ClusterStatus& status) 
   }
   const std::vector<NodeId> nodes = list_nodes_to_declare(*blocked, running_processes);
   const std::string reason = status.get_reason(blocked->process.node);
+  // A declaration would give up the commits in that file.
+  for (const NodeStatus* answer : status.list_answers()) {
+    if (is_gauge_set(*answer, kUnreadWitnessFilesGauge)) {
+      return {{"reason", fmt::format("{} {}; repair that file, or delete it and lose its records. "
+                                     "Meanwhile, {}",
+                                     get_process_name(answer->process.node),
+                                     kUnreadWitnessFilesReason, reason)},
+              {"command", Json()}};
+    }
+  }
   if (!nodes.empty() && status.has_standby()) {
     return {{"reason", reason + "; if they will not return, run `tessdb standby promote` at the "
                                 "standby, which keeps every protected commit"},

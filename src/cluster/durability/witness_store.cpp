@@ -100,6 +100,10 @@ Status WitnessStore::do_file_work() {
     return removal.is_ok() ? write_pending_imports() : removal;
   }
   Status status = read_next_earlier_file();
+  context_.metrics
+      .get_gauge(kUnreadWitnessFilesGauge,
+                 "1 while a witness file of an earlier process is inaccessible")
+      .set(status.is_ok() ? 0 : 1);
   if (!status.is_ok()) {
     send_to_workers(WitnessFilesRead{.is_ok = false});
   }

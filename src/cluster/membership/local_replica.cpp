@@ -159,6 +159,7 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   const GroupView& group = view.get_group(self_.node);
   workers_.fill_report(view, report);
   record_replication(group, report.replication, now);
+  report.replication.lacks_inherited_log |= should_end_succession(view, report.replication, now);
   report.sealed_logs = workers_.collect_sealed_logs(view);
   report.is_return_durable = group.seal && !group.is_offline() &&
                              durability_.get_epochs().durable >= group.seal->resume_epoch;
@@ -215,6 +216,19 @@ void LocalReplica::fill_status(NodeStatus& status, TimePoint now) const {
   if (status.is_serving) {
     describe_disk_faults(durability_, status);
   }
+}
+
+// Such a node rejoins as after a loss of its memory, which the witnesses of its group cover.
+bool LocalReplica::should_end_succession(const View& view, const WorkerReport& workers,
+                                         TimePoint now) {
+  const GroupView& group = view.get_group(self_.node);
+  const Member* suspended = find_member(group.suspended, self_.node);
+  const bool is_waiting_needlessly = workers.is_reading_witness_files &&
+                                     workers.has_bad_witness_disk && suspended != nullptr &&
+                                     *suspended != self_ && installed_view_ == view.number &&
+                                     !group.is_offline() && !group.is_promoting;
+  unread_files_time_ = is_waiting_needlessly ? std::min(unread_files_time_, now) : kNever;
+  return unread_files_time_ < now - context_.config.durability.disk_timeout;
 }
 
 // If many groups have slow disks, taking each offline would cost more than the refusal of writes.

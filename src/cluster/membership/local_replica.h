@@ -55,6 +55,9 @@ class LocalReplica {
 
   // Passes `view` to the workers only, unless they have it or an installed one.
   void install_restore_view(const View& view);
+  // Returns true if the witness files stay unreadable while the group serves without the suspended
+  // predecessor of this process.
+  bool should_end_succession(const View& view, const WorkerReport& workers, TimePoint now);
   void update_slow_disk(const View& view, TimePoint now);
   void record_removal(NodeId node, TimePoint now);
   void record_replication(const GroupView& group, WorkerReport& replication, TimePoint now);
@@ -71,6 +74,7 @@ class LocalReplica {
   ViewNumber installed_view_;
   ViewNumber restore_view_;
   Term stalled_learner_term_;
+  TimePoint unread_files_time_ = kNever;  // See should_end_succession.
   Epoch durable_epoch_;
   TimePoint durable_epoch_time_;  // When it last changed, or the node last lacked complete memory.
   // The start and the latest time of a series of slow syncs.

@@ -122,7 +122,7 @@ void ReplicationService::handle_store_message(const Message& message, TimePoint 
   if (message.type == WitnessFilesRead::kType) {
     const bool is_ok = Decoder(message.payload).read<WitnessFilesRead>().is_ok;
     context_.is_reading_witness_files = context_.has_witness_read_error = !is_ok;
-    if (is_ok && has_view()) {
+    if (has_view()) {
       update_witnesses();
     }
   } else if (!dispatch_message<StoredWitnessLog>(message, [&](StoredWitnessLog& stored) {
@@ -486,8 +486,10 @@ void ReplicationService::probe_links(const View& next) {
 
 void ReplicationService::add_witnesses(GroupId group) {
   const GroupView& group_view = context_.view.groups[group.value];
-  const bool is_restarted = !context_.is_reading_witness_files &&
-                            is_restarted_holder(context_.view, group_view, context_.get_self());
+  // Without its files, an arbitrator can still restore its logs from the primaries.
+  const bool is_restarted =
+      (!context_.is_reading_witness_files || context_.has_witness_read_error) &&
+      is_restarted_holder(context_.view, group_view, context_.get_self());
   if (is_restarted || contains_member(group_view.list_log_holders(), context_.get_self())) {
     if (is_restarted) {
       restarted_groups_.push_back(group);
@@ -545,6 +547,9 @@ void ReplicationService::add_witnesses_to_report(WorkerReport& report, TimePoint
     if (witness.has_overflowed() && std::ranges::count(report.overflowed_groups, group) == 0) {
       report.overflowed_groups.push_back(group);
     }
+  }
+  if (context_.has_witness_read_error && context_.actor.self.node == kArbitratorId) {
+    report.is_reading_witness_files = report.restored_groups.size() < restarted_groups_.size();
   }
 }
 

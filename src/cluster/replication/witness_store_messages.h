@@ -121,6 +121,9 @@ struct StoredWitnessLog {
   std::string tail_records;
 };
 
+// 1 while the witness actor retries to read the files of earlier processes.
+inline constexpr std::string_view kUnreadWitnessFilesGauge = "witness_files_unreadable";
+
 // To all workers, after the last StoredWitnessLog, and after each failed attempt to read the files.
 struct WitnessFilesRead {
   static constexpr MessageType kType = make_message_type(MessageFamily::kLocal, 39);

@@ -5,6 +5,7 @@
 #include "cluster/replication/messages.h"
 #include "protocol/local_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
+#include "testing/sim/scenarios/unreadable_files.h"
 
 namespace tessdb::sim {
 namespace {
@@ -116,16 +117,25 @@ TEST_P(ArbitratorRestartScenarioTest, RecoveryWaitsForFilesThatCannotBeReadYet) 
   Call write = commit_write();
   exit_arbitrator();
   cut_power({kB});
-  const TimePoint repair_time = get_simulation().get_time() + 4s;
-  get_files().set_observer([&](DiskOperation /*operation*/, const std::string& name) {
-    DiskConditions& conditions = get_files().get_conditions();
-    conditions.access_latency = {};
-    conditions.failing_sync_count =
-        name.starts_with(kWitnessFilePrefix) && get_simulation().get_time() < repair_time ? 1 : 0;
-    conditions.sync_latency = {};
-  });
-  expect_takeover(write);
+  make_witness_files_unreadable(get_files());
+  start_nodes({kArbitratorId, kB});
+  resume_nodes(first_side_);
+  run_for(4s);
   get_files().set_observer(nullptr);
+  get_files().get_conditions() = {};
+  expect_takeover(write);
+}
+
+TEST_P(ArbitratorRestartScenarioTest, ServiceResumesFromThePrimariesWhileAFileCannotBeRead) {
+  pause_rack();
+  crash_nodes({kArbitratorId});
+  make_witness_files_unreadable(get_files());
+  start_nodes({kArbitratorId});
+  run_for(3s);
+  Call write = commit_write();
+  run_for(2s);
+  cut_power({kB});
+  expect_takeover(write);
 }
 
 TEST_P(ArbitratorRestartScenarioTest, MirrorIsUsedWhileTheDiskIsFullAndSavedAfterwards) {

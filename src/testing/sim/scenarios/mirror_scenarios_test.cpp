@@ -5,6 +5,7 @@
 #include "cluster/replication/messages.h"
 #include "cluster/replication/witness_store_messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
+#include "testing/sim/scenarios/unreadable_files.h"
 
 namespace tessdb::sim {
 namespace {
@@ -310,6 +311,36 @@ TEST_P(MirrorScenarioTest, CrashLoopOfALearnerLeavesNoFilesBehind) {
   }
   // The last process and at most two predecessors each have the votes and one worker's logs.
   EXPECT_LE(get_memory(kB).get_image().size(), 6);
+}
+
+TEST_P(MirrorScenarioTest, SuspendedNodeRejoinsAlthoughItCannotReadItsLastRecords) {
+  start_cluster();
+  send_exit_signals({kB});
+  wait_until_removed({kB});
+  make_witness_files_unreadable(get_disk(kB));
+  start_nodes({kB});
+  wait_until("the admission", [&] { return is_live(kB); });
+}
+
+TEST_P(MirrorScenarioTest, LiveNodesWaitUntilTheyCanReadTheirLastRecords) {
+  start_cluster();
+  restart_hosts_after_exits();
+  Call write = commit_volatile_write();
+  crash_nodes(cluster_->list_processes());
+  start_nodes(get_group());
+  send_exit_signals(get_group());
+  ASSERT_EQ(clean_exit_count_, GetParam());
+  for (const NodeId node : get_group()) {
+    make_witness_files_unreadable(get_disk(node));
+  }
+  start_nodes(cluster_->list_processes());
+  run_for(8s);
+  for (const NodeId node : get_group()) {
+    get_disk(node).set_observer(nullptr);
+    get_disk(node).get_conditions() = {};
+  }
+  expect_no_recovery();
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
 class WitnessMirrorScenarioTest : public MirrorScenarioTest {
