@@ -199,3 +199,23 @@ def test_writes_by_different_unique_values_do_not_depend_on_each_other(items):
           "UPDATE item SET amount = 1 WHERE id = 7", "UPDATE item SET code = -8 WHERE code = 8",
           *(f"SELECT amount FROM item WHERE {key}" for key in ["code = 7", "code = -8", "id = 6"]),
           "COMMIT", SUMMARY)
+
+
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "NO ACTION"])
+@pytest.mark.parametrize("has_index", [False, True])
+def test_large_writes_keep_keys_of_several_columns(compare, action, has_index):
+    compare.create_tables(
+        "CREATE TABLE plan (zone int, name text, PRIMARY KEY (zone, name))",
+        "CREATE TABLE line (id int PRIMARY KEY, zone int, plan text, price numeric, is_active "
+        f"boolean, FOREIGN KEY (zone, plan) REFERENCES plan ON DELETE {action})",
+        "CREATE UNIQUE INDEX ON line (price, plan) WHERE is_active",
+        *["CREATE INDEX ON line (zone, plan)"] * has_index)
+    lines = "INSERT INTO line SELECT n, n / 2, 'p' || n % 2, n / 4, n % 4 < 2 FROM generate_series"
+    for sql in ["INSERT INTO plan SELECT n / 2, 'p' || n % 2 FROM generate_series(0, 5999) n",
+                f"{lines}(0, 6000) n", f"{lines}(0, 39) n", f"{lines}(40, 2999) n",
+                "UPDATE line SET is_active = id % 4 <> 2",
+                "UPDATE line SET is_active = NOT is_active, price = price + id % 4 / 2 * 0.00",
+                "DELETE FROM plan WHERE zone < 20 AND name = 'p1'",
+                "DELETE FROM plan WHERE zone >= 1500", "DELETE FROM plan WHERE zone > 100"]:
+        compare(sql, "SELECT count(*), sum(zone), count(plan), sum(is_active::int) FROM line",
+                "SELECT count(*) FROM plan")

@@ -10,18 +10,45 @@
 namespace tessdb::gateway {
 namespace {
 
-// Returns the FROM and WHERE clauses for the rows of `table` whose `columns` equal $1, $2 and so
-// on, or else an element of the array $1.
-std::string select_matching_rows(const std::string& table, const std::vector<std::string>& columns,
-                                 bool is_array, std::string_view assignments = "") {
-  std::vector<std::string> conditions;
-  conditions.reserve(columns.size());
+// Returns `pattern` for each of `columns`, with its name as {0} and its position from 1 as {1}.
+std::string format_key_columns(std::string_view pattern, const std::vector<std::string>& columns,
+                               std::string_view separator = ", ") {
+  std::vector<std::string> parts;
+  parts.reserve(columns.size());
   for (const std::string& name : columns) {
-    conditions.push_back(fmt::format("t.{} = {}(${})", quote_sql_name(name), is_array ? "ANY " : "",
-                                     conditions.size() + 1));
+    parts.push_back(fmt::format(fmt::runtime(pattern), quote_sql_name(name), parts.size() + 1));
   }
-  return fmt::format("{} t {} WHERE {}", quote_sql_name(table), assignments,
-                     fmt::join(conditions, " AND "));
+  return fmt::format("{}", fmt::join(parts, separator));
+}
+
+// Returns the FROM item k for the keys in the arrays $1, $2 and so on.
+std::string select_listed_keys(const std::vector<std::string>& columns) {
+  // Equal keys can differ in their form, such as 1.5 and 1.50.
+  return fmt::format("(SELECT DISTINCT * FROM unnest({}) u ({})) k",
+                     format_key_columns("${1}", columns),
+                     format_key_columns(R"("$key{1}")", columns));
+}
+
+std::string match_listed_keys(const std::vector<std::string>& columns) {
+  return format_key_columns(R"(t.{0} = k."$key{1}")", columns, " AND ");
+}
+
+// Returns the FROM and WHERE clauses for the rows of `table` whose `columns` equal $1, $2 and so
+// on, or else elements of those arrays at one position. `join_keyword` precedes a second FROM item.
+std::string select_matching_rows(const std::string& table, const std::vector<std::string>& columns,
+                                 bool is_array, std::string_view join_keyword = "",
+                                 std::string_view assignments = "") {
+  const std::string target = fmt::format("{} t {}", quote_sql_name(table), assignments);
+  if (!is_array || columns.size() == 1) {
+    return fmt::format(
+        "{} WHERE {}", target,
+        format_key_columns(is_array ? "t.{0} = ANY (${1})" : "t.{0} = ${1}", columns, " AND "));
+  }
+  const std::string keys = select_listed_keys(columns);
+  return fmt::format("{} WHERE {}",
+                     join_keyword.empty() ? fmt::format("{}, {}", keys, target)
+                                          : fmt::format("{} {} {}", target, join_keyword, keys),
+                     match_listed_keys(columns));
 }
 
 std::string raise_violation(const std::string& message) {
@@ -41,12 +68,12 @@ RowTrigger make_trigger(const SqlTable& table, const std::vector<std::string>& c
   const auto make_routine = [&](bool is_array) {
     return schema.get_internal_routine(
         fmt::format("CREATE FUNCTION foreign_key({}{}) RETURNS void STRICT LANGUAGE plpgsql AS {}",
-                    fmt::join(types, ", "), is_array ? "[]" : "",
+                    fmt::join(types, is_array ? "[], " : ", "), is_array ? "[]" : "",
                     quote_sql_string(fmt::format("#variable_conflict use_column\nBEGIN {} END",
                                                  make_statement(is_array)))));
   };
   trigger.routine = make_routine(false);
-  trigger.array_routine = columns.size() == 1 ? make_routine(true) : nullptr;
+  trigger.array_routine = make_routine(true);
   return trigger;
 }
 
@@ -120,10 +147,11 @@ std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const Schema
                     table.get_real_name(), key.name);
     const auto make_statement = [&](bool is_array) {
       return is_array ? fmt::format(
-                            "IF EXISTS (SELECT FROM unnest($1) k (v) LEFT JOIN {0} t ON "
-                            "t.{1} = k.v WHERE t.{1} IS NULL) THEN {2} END IF;",
-                            quote_sql_name(key.parent), quote_sql_name(key.parent_columns[0]),
-                            raise_violation(message))
+                            "IF EXISTS (SELECT FROM {} LEFT JOIN {} t ON {} WHERE t.{} IS NULL) "
+                            "THEN {} END IF;",
+                            select_listed_keys(key.parent_columns), quote_sql_name(key.parent),
+                            match_listed_keys(key.parent_columns),
+                            quote_sql_name(key.parent_columns[0]), raise_violation(message))
                       : fmt::format("IF NOT EXISTS (SELECT FROM {}) THEN {} END IF;",
                                     select_matching_rows(key.parent, key.parent_columns, false),
                                     raise_violation(message));
@@ -135,14 +163,16 @@ std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const Schema
       continue;
     }
     const auto make_statement = [&](bool is_array) {
-      return fmt::format(
-          "IF (SELECT count(*) > {} FROM {} AND ({})) THEN RAISE unique_violation USING MESSAGE = "
-          "{}; END IF;",
-          is_array ? fmt::format("count(DISTINCT t.{})", quote_sql_name(key.columns[0])) : "1",
-          select_matching_rows(table.get_real_name(), key.columns, is_array),
-          rename_qualifier(key.text, table.get_real_name(), "t"),
-          quote_sql_string(
-              fmt::format("duplicate key value violates unique constraint \"{}\"", key.name)));
+      const std::string rows = fmt::format(
+          "FROM {} AND ({})", select_matching_rows(table.get_real_name(), key.columns, is_array),
+          rename_qualifier(key.text, table.get_real_name(), "t"));
+      return fmt::format("IF {} THEN RAISE unique_violation USING MESSAGE = {}; END IF;",
+                         is_array
+                             ? fmt::format("EXISTS (SELECT {} GROUP BY {} HAVING count(*) > 1)",
+                                           rows, format_key_columns("t.{0}", key.columns))
+                             : fmt::format("(SELECT count(*) {}) > 1", rows),
+                         quote_sql_string(fmt::format(
+                             "duplicate key value violates unique constraint \"{}\"", key.name)));
     };
     RowTrigger& trigger =
         triggers.emplace_back(make_trigger(table, key.columns, make_statement, schema));
@@ -164,11 +194,11 @@ std::vector<RowTrigger> list_delete_triggers(const SqlTable& table, const Schema
     const auto make_statement = [&](bool is_array) {
       return key.delete_action == "CASCADE"
                  ? fmt::format("DELETE FROM {};",
-                               select_matching_rows(child, key.columns, is_array))
+                               select_matching_rows(child, key.columns, is_array, "USING"))
              : key.delete_action == "SET NULL"
                  ? fmt::format(
                        "UPDATE {};",
-                       select_matching_rows(child, key.columns, is_array,
+                       select_matching_rows(child, key.columns, is_array, "FROM",
                                             fmt::format("SET {}", fmt::join(assignments, ", "))))
                  : fmt::format("IF EXISTS (SELECT FROM {}) THEN {} END IF;",
                                select_matching_rows(child, key.columns, is_array),

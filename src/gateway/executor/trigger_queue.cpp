@@ -10,6 +10,8 @@ namespace {
 // An array routine takes one request for all of its values.
 constexpr std::size_t kMaxArrayElementCount = 16'384;
 constexpr std::size_t kMaxArrayBytes = kMiB;
+// For several columns it is a join, which without an index depends on all rows of its table.
+constexpr std::size_t kMaxSingleCallCount = 16;
 
 }  // namespace
 
@@ -45,22 +47,28 @@ void TriggerQueue::run_calls(const ExecutionContext& context) const {
     context.routines->call_routine(routine, arguments, context, [](RowView /*row*/) {});
   };
   for (const auto& [function, all_arguments] : calls_) {
-    std::vector<Value> elements;
+    std::vector<std::vector<Value>> columns;
     std::size_t byte_count = 0;
     for (auto next = all_arguments.begin(); next != all_arguments.end();) {
       context.task.yield_periodically();
       byte_count += next->size();
       const auto arguments = decode<std::vector<ValueView>>(*next++).value();
-      if (function->array_routine == nullptr || all_arguments.size() == 1) {
+      if (function->array_routine == nullptr ||
+          all_arguments.size() <= (arguments.size() == 1 ? 1 : kMaxSingleCallCount)) {
         call(function->routine, arguments);
         continue;
       }
-      elements.emplace_back(arguments.front());
-      if (next == all_arguments.end() || elements.size() == kMaxArrayElementCount ||
+      columns.resize(arguments.size());
+      for (std::size_t index = 0; index < arguments.size(); ++index) {
+        columns[index].emplace_back(arguments[index]);
+      }
+      if (next == all_arguments.end() || columns[0].size() == kMaxArrayElementCount ||
           byte_count >= kMaxArrayBytes) {
-        const Value array = make_array(std::exchange(elements, {}));
-        const ValueView argument = array;
-        call(function->array_routine, {&argument, 1});
+        std::vector<Value> arrays;
+        for (const std::vector<Value>& elements : std::exchange(columns, {})) {
+          arrays.push_back(make_array(elements));
+        }
+        call(function->array_routine, std::vector<ValueView>(arrays.begin(), arrays.end()));
         byte_count = 0;
       }
     }
