@@ -187,6 +187,7 @@ class AsyncClient {
 
  protected:
   friend class AsyncOptimisticTransaction;
+  friend class MinimumCallTimeout;
   friend class OptimisticRunner;
   friend class SchemaChanger;
   friend class SlicedTransaction;

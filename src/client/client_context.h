@@ -27,7 +27,10 @@ inline Duration resolve_timeout(Duration timeout, const ClientOptions& options) 
 // The state that all components of one ClientCore share.
 struct ClientContext {
   [[nodiscard]] TimePoint compute_deadline(Duration timeout = {}) const {
-    return now + resolve_timeout(timeout, options);
+    const Duration resolved = resolve_timeout(timeout, options);
+    return now + (timeout == 0ns && minimum_default_timeout > 0ns
+                      ? std::max(resolved, minimum_default_timeout)
+                      : resolved);
   }
 
   // Returns the time for which a request and its reply may wait for their packets.
@@ -47,11 +50,12 @@ struct ClientContext {
   std::mt19937_64 random;
   SessionOwner user = 0;  // As whom the client logs in.
   TimePoint now{};
-  ClusterId cluster_id{};   // Of the view.
-  Epoch latest_epoch{};     // The highest that any node has reported.
-  Epoch last_seen_epoch{};  // The highest of any transaction's result.
-  Epoch durable_epoch{};    // The highest that any node has reported durable.
-  Status closing_error{};   // If it is an error, every call fails with it.
+  Duration minimum_default_timeout{};  // Of MinimumCallTimeout.
+  ClusterId cluster_id{};              // Of the view.
+  Epoch latest_epoch{};                // The highest that any node has reported.
+  Epoch last_seen_epoch{};             // The highest of any transaction's result.
+  Epoch durable_epoch{};               // The highest that any node has reported durable.
+  Status closing_error{};              // If it is an error, every call fails with it.
   // The receiver of each outstanding ReadLogRequest. Only its reader closes such a connection.
   std::multiset<NodeId> log_sources{};
 };

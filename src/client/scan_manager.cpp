@@ -88,6 +88,7 @@ struct ScanManager::Scan {
   std::weak_ptr<const ScanId> cursor;
   std::size_t unfinished_partition_count = 0;
   std::deque<BufferedPage> pages;
+  Duration page_timeout{};
   ResultCallback<ScanPage> page_callback;
 };
 
@@ -101,6 +102,7 @@ void ScanManager::open_scan(const std::vector<ScanQuery>& queries,
                              query.expected_columns});
   }
   scan->open_deadline = context_.compute_deadline();
+  scan->page_timeout = scan->open_deadline - context_.now;
   scan->open_callback = std::move(callback);
   next_poll_time_ = context_.now;  // Abandoned scans count toward the servers' limit.
   scan->arrival_number = ++arrival_count_;
@@ -259,7 +261,7 @@ void ScanManager::finish_opening(const ScanPointer& scan) {
 void ScanManager::request_page(const ScanPointer& scan, PartitionId partition,
                                std::uint32_t page_index) {
   dispatcher_.submit_query<ScanPageReply>(
-      {partition, context_.compute_deadline(), Admission::kUnlimited},
+      {partition, context_.compute_deadline(scan->page_timeout), Admission::kUnlimited},
       ScanPageRequest{{}, scan->id, page_index},
       [this, scan, partition, page_index](const Result<ScanPageReply>& reply) {
         if (Result<ScanPage> page = parse_page(reply, scan->list_query_indexes(partition));

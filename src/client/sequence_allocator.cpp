@@ -128,8 +128,12 @@ void SequenceAllocator::handle_failure(Sequence& sequence, const Status& status)
 
 void SequenceAllocator::watch_durability(Sequence& sequence, Epoch epoch, std::int64_t last_value,
                                          std::function<void(bool)> callback) {
+  TimePoint deadline = client_.context.compute_deadline();
+  for (const Allocation& allocation : sequence.reserving) {
+    deadline = std::max(deadline, allocation.deadline);
+  }
   client_.epochs.watch_epoch(
-      epoch, EpochWatcher::Wait::kUntilDurable,
+      epoch, EpochWatcher::Wait::kUntilDurable, deadline,
       [&sequence, id = sequence.id, last_value,
        callback = std::move(callback)](const Result<EpochWatcher::Answer>& answer) {
         const bool is_durable = answer.is_ok() && answer->status == EpochStatus::kDurable;

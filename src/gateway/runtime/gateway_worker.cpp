@@ -126,6 +126,7 @@ class GatewayWorker::Session {
     request.identity.host = format_host(peer_);
     spdlog::info("audit: login of user \"{}\" from {}", request.identity.user,
                  request.identity.host);
+    task.set_client(cluster_.client);
     SqlSession session(cluster_, task, request.identity);
     session_ = &session;
     const absl::Cleanup forget_session = [this] { session_ = nullptr; };

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/interactive/call_timeout.h"
 #include "common/time.h"
 #include "gateway/runtime/fiber.h"
 #include "gateway/sql_error.h"
@@ -66,6 +67,8 @@ class SessionTask {
   }
   // Returns 08007 after an unreported commit, because any other `error` would deny that commit.
   [[nodiscard]] SqlError mask_error(const SqlError& error) const;
+  // The calls of `client` in wait_for_callback then last as long as the statement's timeout allows.
+  void set_client(AsyncClient& client) { client_ = &client; }
   // A `timeout` of zero is none.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
   [[nodiscard]] bool has_lock_timeout() const { return lock_timeout_ != Duration::zero(); }
@@ -99,12 +102,17 @@ class SessionTask {
   template <typename T, typename Start>
   T wait_for_callback(Start&& start, Interruptible interruptible = Interruptible::kYes) {
     const auto result = std::make_shared<std::optional<T>>();
+    std::optional<MinimumCallTimeout> timeout;
+    if (statement_deadline_ != kNever && client_ != nullptr) {
+      timeout.emplace(*client_, get_remaining_time());
+    }
     start([this, receiver = std::weak_ptr(result)](auto&& value) {
       if (const auto target = receiver.lock()) {
         target->emplace(std::forward<decltype(value)>(value));
         wake();
       }
     });
+    timeout.reset();
     while (!*result) {
       if (interruptible == Interruptible::kYes) {
         check_interrupts();
@@ -119,6 +127,7 @@ class SessionTask {
 
   std::vector<SessionTask*>& ready_queue_;
   Fiber fiber_;
+  AsyncClient* client_ = nullptr;
   std::function<void()> request_wake_;
   std::function<void()> check_access_ = [] {};
   std::uint64_t id_owner_ = 0;

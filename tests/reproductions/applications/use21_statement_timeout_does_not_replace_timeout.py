@@ -3,7 +3,6 @@
 The gateway has `--timeout 1`, and the session a statement_timeout of 60 s. The long epoch interval
 stands for a slow disk: it makes each wait for an epoch last over 1 s. Control: `--timeout 60`.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import (Gateway, connect, is_error, run_statement,
                                                 start_cluster)
