@@ -6,4 +6,4 @@
 - **Cause:** the nodes recognized only the reservation among the library's writes of a sequence. They accepted the next generation, because a client can learn of it first.
 - **Fix:** the import's advance needs `UPDATE`, as `setval` does. A generation that the worker has not seen gets a refusal that the library retries.
 - **Cost:** an import of serial values needs `UPDATE` beside `INSERT`.
-- **Tests:** `GrantCheckerTest.SequenceOnlyAdvances`, `RequiredGrantsTest`, and the script of CHK10.
+- **Tests:** `GrantCheckerTest.SequenceOnlyAdvances`, `RequiredGrantsTest`, and both scripts.
