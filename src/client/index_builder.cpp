@@ -55,13 +55,13 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
     backfill_epochs_.clear();
     change_schema(start_, [self = shared_from_this()](const TransactionResult& result) {
       self->first_epoch_ = self->last_epoch_ = result.get_epoch();
-      if (self->has_started_ && result.get_code() == ErrorCode::kSchemaChanged) {
-        self->abandon_build(result.get_status());  // The caller must check its statement again.
-      } else if (result.is_ok() || self->has_started_) {
+      // After kSchemaChanged, the caller must check its statement again.
+      const bool is_stale = self->has_started_ && result.get_code() == ErrorCode::kSchemaChanged;
+      if (result.is_ok() || (self->has_started_ && !is_stale)) {
         self->has_started_ = true;
         self->continue_build(result.get_status(), &IndexBuilder::fetch_catalog,
                              &IndexBuilder::start_build);
-      } else if (result.get_code() == ErrorCode::kOutcomeUnknown) {
+      } else if (is_stale || result.get_code() == ErrorCode::kOutcomeUnknown) {
         self->abandon_build(result.get_status());
       } else {
         self->callback_(result);

@@ -30,6 +30,9 @@ std::vector<SqlObject> select_saved_objects(std::vector<TableSchema>& tables,
       if (addition->kind == TableAddition::Kind::kPartialKey) {
         std::erase_if(table.indexes,
                       [&](const IndexSchema& index) { return index.name == addition->name; });
+      } else if (addition->kind == TableAddition::Kind::kCheck) {
+        std::erase_if(table.checks,
+                      [&](const CheckSchema& check) { return check.name == addition->name; });
       }
     }
     std::ranges::copy_if(owned, std::back_inserter(saved), [&](const SqlObject& object) {

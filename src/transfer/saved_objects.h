@@ -11,7 +11,7 @@ namespace tessdb::transfer {
 
 // Returns the objects that `tables` own, and with `includes_functions` also those of no table, in
 // name order. The rows may still violate a constraint that is being validated, so it is omitted,
-// and the index of such a partial key is removed from `tables`.
+// and its index or check is removed from `tables`.
 std::vector<SqlObject> select_saved_objects(std::vector<TableSchema>& tables,
                                             std::span<const SqlObject> objects,
                                             bool includes_functions);

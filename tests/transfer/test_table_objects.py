@@ -136,3 +136,23 @@ def test_backups_continue_beside_an_interrupted_restore(start_cluster, tmp_path)
     target.run_command("table", "drop", "live")
     first_backup, = (tmp_path / "archive").glob("backup-*")
     assert target.run_json_command("restore", first_backup)["row_counts"] == {"live": 0}
+
+
+def test_import_keeps_an_added_check(source, sql, tmp_path):
+    def import_credit(table, credit):
+        return source.run_command("import", table, "-", input=f"id,credit\n9,{credit}\n",
+                                  check=False)
+
+    assert sql.run_psql("ALTER TABLE line ADD CONSTRAINT low CHECK (credit < 3)", check=False) == ""
+    assert import_credit("line", 4).returncode == 0
+    source.run_command("restore", *save_tables(source, tmp_path / "saved", "full"), "--tables",
+                       "line=copy")
+    for table in ("line", "copy"):
+        assert "line_credit_check" in import_credit(table, -1).stderr
+        sql.run_psql(f"ALTER TABLE {table} DROP CONSTRAINT line_credit_check")
+        assert import_credit(table, -1).returncode == 0
+
+    # Rows that violate a check which is not valid can still be restored.
+    sql.run_psql("ALTER TABLE line ADD CHECK (credit >= 0) NOT VALID")
+    source.run_command("restore", *save_tables(source, tmp_path / "later", "full"), "--tables",
+                       "line=later")

@@ -45,6 +45,10 @@ struct ChangeDescriber {
   std::string operator()(const FinishCharMigration& change) const {
     return fmt::format("finish the char migration of table {}", quote_name(change.table));
   }
+  std::string operator()(const ChangeCheck& change) const {
+    return fmt::format("change check {} of table {}", quote_name(change.check.name),
+                       quote_name(change.table));
+  }
   std::string operator()(const ChangeSqlObjects& change) const {
     std::string names;
     for (const SqlObjectChange& object : change.changes) {

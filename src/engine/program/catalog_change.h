@@ -97,9 +97,17 @@ struct ChangeSqlObjects {
   std::vector<SqlObjectChange> changes;
 };
 
-using CatalogChange = std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey,
-                                   FinishIndex, DropIndex, TruncateTable, FinishRestore,
-                                   ReplaceTables, FinishCharMigration, ChangeSqlObjects>;
+// Adds, replaces or removes a check, without reading the rows. It requires protocol version 6.
+struct ChangeCheck {
+  static constexpr bool kIsExtensible = true;
+  std::string table;
+  CheckSchema check;  // An empty condition removes it, if it exists.
+};
+
+using CatalogChange =
+    std::variant<CreateTable, DropTable, AddColumn, CreateIndex, AddUniqueKey, FinishIndex,
+                 DropIndex, TruncateTable, FinishRestore, ReplaceTables, FinishCharMigration,
+                 ChangeSqlObjects, ChangeCheck>;
 
 // Both ignore is_ready and annotations.
 bool has_same_definition(const IndexSchema& left, const IndexSchema& right);

@@ -153,6 +153,16 @@ class CatalogEditor {
     return {};
   }
 
+  Status operator()(const ChangeCheck& change) {
+    TESSDB_RETURN_IF_ERROR(load_table(change.table));
+    std::erase_if(schema_.checks,
+                  [&](const CheckSchema& check) { return check.name == change.check.name; });
+    if (!change.check.condition.is_empty()) {
+      schema_.checks.push_back(change.check);
+    }
+    return store_table();
+  }
+
   Status operator()(const ChangeSqlObjects& /*change*/) { return {}; }
 
  private:

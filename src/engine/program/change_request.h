@@ -14,7 +14,7 @@ struct ChangeOptions {
   static constexpr bool kIsExtensible = true;
 
   [[nodiscard]] bool is_empty() const {
-    return !checked_version && required_epochs.empty() && object_changes.empty();
+    return !checked_version && required_epochs.empty() && object_changes.empty() && !check_change;
   }
 
   // The change fails with kSchemaChanged unless Catalog::has_definitions_of this version.
@@ -22,7 +22,9 @@ struct ChangeOptions {
   // Those of the work that the change confirms, such as a load. It fails with kAborted if a cluster
   // recovery or a promotion may have discarded a commit of one of them.
   std::vector<Epoch> required_epochs{};
-  std::vector<SqlObjectChange> object_changes{};  // They commit together with the change.
+  // These two commit together with the change.
+  std::vector<SqlObjectChange> object_changes{};
+  std::optional<ChangeCheck> check_change{};
 };
 
 struct ChangeRequest {

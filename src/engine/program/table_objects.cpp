@@ -27,7 +27,11 @@ std::string get_object_prefix(std::string_view kind, std::string_view table) {
 class DependentChangeLister {
  public:
   DependentChangeLister(const Catalog& catalog, const ChangeOptions& options)
-      : catalog_(catalog), object_changes_(options.object_changes) {}
+      : catalog_(catalog), object_changes_(options.object_changes) {
+    if (options.check_change) {
+      changes_.emplace_back(*options.check_change);
+    }
+  }
 
   // A restore replaces the objects itself, and that of 0.5.0 relies on the orphaned ones.
   void operator()(const CreateTable& change) {
@@ -70,6 +74,21 @@ class DependentChangeLister {
   }
 
   void operator()(const DropIndex& change) { remove_partial_key(change.table, change.name); }
+
+  // An added check that the nodes enforce is also in the table's schema, under the same name.
+  void operator()(const ChangeSqlObjects& change) {
+    for (const auto& [name, expected_definition, definition] : change.changes) {
+      const std::optional<TableAddition> removed =
+          definition.empty() ? decode_addition(name, expected_definition) : std::nullopt;
+      if (!removed || removed->kind != TableAddition::Kind::kCheck) {
+        continue;
+      }
+      if (const Result<const Table*> table = catalog_.find_table(removed->table);
+          table.is_ok() && (*table)->schema.restore_id == 0) {
+        changes_.emplace_back(ChangeCheck{removed->table, {removed->name, {}}});
+      }
+    }
+  }
 
   template <typename Change>
   void operator()(const Change& /*change*/) {}

@@ -75,8 +75,9 @@ std::vector<std::string> list_identity_sequences(std::string_view table,
                                                  std::span<const SqlObject> objects);
 bool is_sequence_table(const TableSchema& table);
 
-// Returns the changes that commit together with `request.change`: its object changes, the removal
-// of what a dropped table or index owns or a new one would inherit, and the restart of identities.
+// Returns the changes that commit together with `request.change`: those of its options, the removal
+// of what a dropped table, index or constraint owns or a new one would inherit, and the restart of
+// identities.
 std::vector<CatalogChange> list_dependent_changes(const Catalog& catalog,
                                                   const ChangeRequest& request);
 

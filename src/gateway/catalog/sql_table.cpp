@@ -45,7 +45,9 @@ SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id,
   }
   for (const TableAddition& addition : this->additions) {
     if (addition.kind == TableAddition::Kind::kCheck) {
-      stored_checks.push_back({addition.name, addition.text});
+      if (std::ranges::count(get_schema().checks, addition.name, &CheckSchema::name) == 0) {
+        stored_checks.push_back({addition.name, addition.text});
+      }
     } else if (addition.kind == TableAddition::Kind::kForeignKey) {
       foreign_keys.push_back(addition.foreign_key);
     } else if (const auto index = definition->find_column(addition.name);

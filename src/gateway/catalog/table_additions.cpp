@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "engine/program/time_zone_marker.h"
 #include "gateway/catalog/column_annotations.h"
 #include "gateway/catalog/foreign_keys.h"
 #include "gateway/catalog/routine.h"
@@ -107,6 +108,22 @@ TableAddition translate_added_constraint(const ParseNode& constraint, const SqlT
   }
   addition.foreign_key.name = addition.name;
   return addition;
+}
+
+// Returns an empty expression if only gateways can enforce the check. The nodes evaluate it for
+// every write of a row and in a restore, so all rows must satisfy it, in every time zone.
+Expression export_added_check(const ParseNode& constraint, const SqlTable& table,
+                              const SchemaCache& schema, const FormatContext& time) {
+  if (constraint["skip_validation"]) {
+    return {};
+  }
+  try {
+    const Expression condition =
+        translate_condition(constraint["raw_expr"], table, time, "CHECK", schema);
+    return depends_on_time_zone(condition) ? Expression() : condition;
+  } catch (const SqlError&) {
+    return {};  // It has been translated for the gateway, so only its export has failed.
+  }
 }
 
 // The identity gets a sequence of its own.
@@ -242,6 +259,11 @@ std::optional<Definition> translate_addition(const ParseNode& command, const Sql
   if (kind == "AT_AddConstraint" && (argument["raw_expr"] || argument["pktable"])) {
     definition.addition = translate_added_constraint(argument, table, schema, time, sql);
     definition.validates_rows = !argument["skip_validation"];
+    if (argument["raw_expr"]) {
+      definition.options.check_change = {
+          table.get_name(),
+          {definition.addition->name, export_added_check(argument, table, schema, time)}};
+    }
   } else if (kind == "AT_ColumnDefault" || kind == "AT_AddIdentity") {
     const std::uint16_t index = table.resolve_column(named.name);
     if (table.is_always_generated(index)) {

@@ -160,8 +160,10 @@ void SqlSession::apply_addition(const Invocation& invocation, const Definition& 
     }
     // Before protocol version 6, the objects do not commit together with the change.
     if (!definition.change || !is_addition_stored(changes[0], cluster_.schema)) {
-      record_commit(commit_objects(changes, {checked_version}, cluster_, task_,
-                                   waits_for_durability && !definition.validates_rows));
+      record_commit(commit_objects(
+          changes,
+          {.checked_version = checked_version, .check_change = definition.options.check_change},
+          cluster_, task_, waits_for_durability && !definition.validates_rows));
     }
     if (!definition.validates_rows) {
       return;
