@@ -53,7 +53,8 @@ def test_advisory_lock_lasts_until_its_gateway_stops_renewing_it(shared_cluster,
     "SELECT FROM account WHERE id = 1 FOR UPDATE",
     "SELECT FROM account WHERE phone = '+1' FOR UPDATE",
     "SELECT id FROM account ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
-    f"SELECT FROM account WHERE id IN {tuple(range(30))} FOR UPDATE",
+    f"SELECT id FROM account WHERE id IN {tuple(range(30))} FOR UPDATE",
+    "SELECT id FROM account ORDER BY phone || 'x' LIMIT 1 FOR UPDATE",
     "SET LOCAL lock_timeout = '1min'; SELECT FROM account WHERE id = 1 FOR UPDATE",
     "SELECT lock_account(1)"])
 def test_write_that_passes_a_row_lock_fails_its_holder(connection, other, locking_query):
@@ -65,6 +66,30 @@ def test_write_that_passes_a_row_lock_fails_its_holder(connection, other, lockin
         connection.execute("UPDATE account SET balance = 90 WHERE id = 1; COMMIT")
     connection.execute("ROLLBACK")
     assert connection.execute("SELECT balance FROM account WHERE id = 1").fetchone() == (107,)
+
+
+@pytest.mark.parametrize("locking_query", [
+    "SELECT id FROM account ORDER BY phone || 'x' DESC LIMIT 1 FOR UPDATE",
+    "SELECT FROM account WHERE id IN (1, 2) AND phone <> '+1' FOR UPDATE",
+    "SAVEPOINT s; SELECT FROM account WHERE id = 1 FOR UPDATE; ROLLBACK TO s"])
+def test_write_of_a_row_that_was_only_read_does_not_fail_a_locker(connection, other, locking_query):
+    connection.execute(f"BEGIN; {locking_query}")
+    other.execute("UPDATE account SET balance = 7 WHERE id = 1")
+    connection.execute("UPDATE account SET balance = 8 WHERE id = 2; COMMIT")
+
+
+def test_rollback_releases_only_the_later_advisory_locks(connection, other):
+    connection.execute("""
+        BEGIN; SELECT pg_advisory_xact_lock(0, 5);
+        SAVEPOINT s; SELECT pg_advisory_xact_lock(0, 5), pg_advisory_xact_lock(5); ROLLBACK TO s;
+        DO $$ BEGIN
+          PERFORM pg_advisory_xact_lock(6); RAISE 'failed'; EXCEPTION WHEN OTHERS THEN
+        END $$""")
+    other.execute("BEGIN; SELECT pg_advisory_xact_lock(5), pg_advisory_xact_lock(6)")
+    with pytest.raises(errors.LockNotAvailable):
+        other.execute("SET LOCAL lock_timeout = 1; SELECT pg_advisory_xact_lock(0, 5)")
+    other.execute("ROLLBACK")
+    connection.execute("SELECT pg_advisory_xact_lock(5); COMMIT")
 
 
 def test_lock_of_an_inserted_row_ignores_other_rows(connection, other):

@@ -18,7 +18,9 @@ void SqlTransaction::take_advisory_lock(std::uint64_t key) {
   if (!advisory_locks_) {
     advisory_locks_.emplace(cluster_, task_);
   }
-  advisory_locks_->acquire_lock(key);
+  if (advisory_locks_->acquire_lock(key) && can_outlive_error_) {
+    add_undo_action([this, key] { advisory_locks_.value().release_lock(key); });
+  }
 }
 
 Status SqlTransaction::lease_row(Step read, LeaseMode mode) {
@@ -59,7 +61,7 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_leasing_read() {
 }
 
 void SqlTransaction::add_lock_checks(const SqlTablePointer& table, std::vector<PrimaryKey> keys) {
-  keys.resize(std::min(keys.size(), kMaxLockCheckCount - lock_checks_.size()));
+  keys.resize(std::min(keys.size(), kMaxLockCheckCount));
   CoveringReadFactory factory;
   std::vector<Step> reads;
   reads.reserve(keys.size());
@@ -80,10 +82,39 @@ void SqlTransaction::add_lock_checks(const SqlTablePointer& table, std::vector<P
 }
 
 void SqlTransaction::add_lock_check(Step read, const OperationResult& result) {
-  if (lock_checks_.size() < kMaxLockCheckCount) {
-    read.fingerprint = result.get_fingerprint().data;
-    lock_checks_.push_back(std::move(read));
+  const ConflictKey key =
+      BoundOperation(*read.table->definition, read.operation->operation, read.values)
+          .get_lock_key();
+  read.lock_key = key;
+  read.fingerprint = result.get_fingerprint().data;
+  unconfirmed_lock_checks_.insert_or_assign(key, std::move(read));
+}
+
+void SqlTransaction::confirm_row_locks(std::span<const ConflictKey> keys) {
+  const std::size_t previous_count = lock_checks_.size();
+  for (const ConflictKey key : keys) {
+    if (auto check = unconfirmed_lock_checks_.extract(key);
+        check && lock_checks_.size() < kMaxLockCheckCount) {
+      lock_checks_.push_back(std::move(check.mapped()));
+    }
   }
+  unconfirmed_lock_checks_.clear();
+  if (can_outlive_error_ && lock_checks_.size() > previous_count) {
+    add_undo_action([this, previous_count] {
+      lock_checks_.erase(lock_checks_.begin() + static_cast<std::ptrdiff_t>(previous_count),
+                         lock_checks_.end());
+    });
+  }
+}
+
+void SqlTransaction::confirm_all_row_locks(std::size_t row_count) {
+  std::vector<ConflictKey> keys;
+  if (unconfirmed_lock_checks_.size() == row_count) {
+    for (const auto& [key, check] : unconfirmed_lock_checks_) {
+      keys.push_back(key);
+    }
+  }
+  confirm_row_locks(keys);
 }
 
 SqlTransaction::Evaluation SqlTransaction::submit_checked_steps(Selection selection, Mode mode) {
@@ -94,30 +125,23 @@ SqlTransaction::Evaluation SqlTransaction::submit_checked_steps(Selection select
   }
   Evaluation evaluation = submit_steps(std::move(selection), mode);
   if (evaluation.result.get_failed_operation().value_or(check_count) < check_count) {
-    has_lost_cluster_lock_ = true;
-    check_gateway_locks();
+    throw_lost_lock();
   }
   return evaluation;
 }
 
-void SqlTransaction::record_explicit_lock() {
-  if (!explicit_holder_) {
-    explicit_holder_ = row_locks_.get_holder();
-  }
-}
-
-void SqlTransaction::check_gateway_locks() const {
-  if (requires_explicit_locks_ && has_lost_lock()) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "another transaction has passed a lock of this one");
-  }
+void SqlTransaction::throw_lost_lock() {
+  has_lost_lock_ = true;
+  throw SqlError(sqlstate::kSerializationFailure,
+                 "another transaction has passed a lock of this one");
 }
 
 void SqlTransaction::check_explicit_locks() {
-  if (requires_explicit_locks_ && advisory_locks_) {
-    has_lost_cluster_lock_ |= !advisory_locks_->are_locks_held();
+  if (requires_explicit_locks_ && (!std::ranges::all_of(lock_checks_, [&](const Step& check) {
+        return row_locks_.is_last_owner(check.lock_key);
+      }) || (advisory_locks_ && !advisory_locks_->are_locks_held()))) {
+    throw_lost_lock();
   }
-  check_gateway_locks();
 }
 
 }  // namespace tessdb::gateway

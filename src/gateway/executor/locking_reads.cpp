@@ -144,6 +144,43 @@ class UnlockedRowReader {
 
 }  // namespace
 
+std::uint64_t run_locking_query(const Query& query, SqlTransaction& transaction, RowSink sink,
+                                absl::FunctionRef<std::uint64_t(RowSink)> produce) {
+  const std::optional<TableOperation> none;
+  const std::optional<TableOperation>& read =
+      query.sources.size() == 1 ? query.sources[0].read : none;
+  if (!read) {
+    const std::uint64_t row_count = produce(sink);
+    transaction.confirm_row_locks({});
+    return row_count;
+  }
+  const Table& table = read->target.get_definition();
+  const ExpressionList& values = query.output.values;
+  std::map<std::uint16_t, std::size_t> key_positions;  // In the output, by column.
+  for (std::size_t position = 0; position < query.output.columns.size(); ++position) {
+    for (const std::uint16_t column_index : table.key_columns) {
+      if (values[position]->kind == SqlExpression::Kind::kColumn &&
+          values[position]->index == read->target.offset + column_index) {
+        key_positions[column_index] = position;
+      }
+    }
+  }
+  const bool returns_keys = key_positions.size() == table.key_columns.size();
+  std::vector<ConflictKey> keys;
+  std::vector<ValueView> key_row(table.schema.columns.size());
+  const std::uint64_t row_count = produce([&](RowView row) {
+    if (returns_keys) {
+      for (const auto& [column_index, position] : key_positions) {
+        key_row[column_index] = row[position];
+      }
+      keys.push_back(get_row_conflict_key(table, key_row));
+    }
+    sink(row);
+  });
+  returns_keys ? transaction.confirm_row_locks(keys) : transaction.confirm_all_row_locks(row_count);
+  return row_count;
+}
+
 void lock_rows_without_waiting(const TableOperation& read, const ExecutionContext& context,
                                const RowBuffer& inputs) {
   if (inputs.size() == 0) {

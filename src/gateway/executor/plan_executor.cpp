@@ -239,6 +239,15 @@ class PlanExecutor final : public RowFunctionRunner {
   }
 
   std::uint64_t run_query(const Query& query, RowSink sink, std::uint64_t row_limit = UINT64_MAX) {
+    if (!query.locks_rows) {
+      return produce_rows(query, sink, row_limit);
+    }
+    return run_locking_query(query, context_.transaction, sink, [&](RowSink consume) {
+      return produce_rows(query, consume, row_limit);
+    });
+  }
+
+  std::uint64_t produce_rows(const Query& query, RowSink sink, std::uint64_t row_limit) {
     RowPipeline pipeline(query, context_.evaluator, sink);
     if (!query.write) {
       pipeline.restrict_row_count(row_limit);

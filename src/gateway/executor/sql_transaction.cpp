@@ -241,9 +241,7 @@ bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<ConflictKey> k
     return false;
   }
   share_table_lock(table);
-  const bool has_new_lock = row_locks_.acquire_locks(std::move(keys));
-  record_explicit_lock();
-  return has_new_lock;
+  return row_locks_.acquire_locks(std::move(keys));
 }
 
 bool SqlTransaction::try_lock_row(const SqlTablePointer& table, ConflictKey lock_key,
@@ -252,7 +250,6 @@ bool SqlTransaction::try_lock_row(const SqlTablePointer& table, ConflictKey lock
   if (!row_locks_.try_acquire_lock(lock_key)) {
     return false;
   }
-  record_explicit_lock();
   if (leases_ == nullptr || ++tried_lease_count_ > kMaxTriedLeaseCount) {
     return true;
   }
@@ -572,7 +569,6 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
     task_.check_interrupts();
     if (is_commit) {
       task_.check_access();
-      check_gateway_locks();
     }
     for (const SqlTable* table : request.tables) {
       cluster_.schema.check_current(*table);

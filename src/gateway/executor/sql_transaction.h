@@ -83,6 +83,11 @@ class SqlTransaction {
   // Extends the locks of these rows to the cluster, unless there are too many. A session takes them
   // after those of its gateway, which avoids deadlocks between the two.
   void lease_rows(const SqlTablePointer& table, std::vector<PrimaryKey> keys);
+  // A query locks the rows that it reads, but promises that only for those that it returns. These
+  // end such a query, and make the commit depend on the locks of `keys`, or on all new ones if
+  // there are `row_count` of them.
+  void confirm_row_locks(std::span<const ConflictKey> keys);
+  void confirm_all_row_locks(std::size_t row_count);
   // Takes both locks of a row. Returns false, with neither, if another session has one of them.
   bool try_lock_row(const SqlTablePointer& table, ConflictKey lock_key, PrimaryKey key);
 
@@ -103,14 +108,16 @@ class SqlTransaction {
     locks_writes_ = locks_writes;
     client_statement_index_ = steps_.size();
     has_client_statement_conflict_ = false;
-    undo_actions_.clear();
+    if (!can_outlive_error_) {
+      undo_actions_.clear();
+    }
   }
   // Returns true if a conflict has invalidated only results of that statement.
   [[nodiscard]] bool has_client_statement_conflict() const {
     return has_client_statement_conflict_;
   }
   [[nodiscard]] bool can_restart() const {
-    return !id_ && !slices_ && !commit_epoch_ && !has_lost_lock();
+    return !id_ && !slices_ && !commit_epoch_ && !has_lost_lock_;
   }
   // Forgets all steps, but keeps the locks and leases. Precondition: can_restart().
   void restart();
@@ -206,7 +213,7 @@ class SqlTransaction {
   // validated.
   void roll_back_steps(std::size_t step_count);
 
-  // For the effects outside tables that an exception handler undoes.
+  // For the effects outside tables that a savepoint or an exception handler undoes.
   void add_undo_action(std::function<void()> action) { undo_actions_.push_back(std::move(action)); }
   [[nodiscard]] std::size_t get_undo_count() const { return undo_actions_.size(); }
   // Runs and removes the actions from `count` on, the last one first.
@@ -287,7 +294,6 @@ class SqlTransaction {
   void forget_commit();
 
   // explicit_locks.cpp
-  void record_explicit_lock();
   // `read` is from make_version_read.
   Status lease_row(Step read, LeaseMode mode);
   // For rows without leases.
@@ -297,11 +303,8 @@ class SqlTransaction {
   Evaluation submit_checked_steps(Selection selection, Mode mode);
   // Makes the first dry run of the transaction, whose only step takes the lease of FOR UPDATE.
   Evaluation evaluate_leasing_read();
-  [[nodiscard]] bool has_lost_lock() const {
-    return has_lost_cluster_lock_ || (explicit_holder_ && explicit_holder_->is_revoked);
-  }
-  // Both throw 40001 after require_explicit_locks. The second also asks the cluster.
-  void check_gateway_locks() const;
+  [[noreturn]] void throw_lost_lock();
+  // Throws 40001 after require_explicit_locks, if another transaction has taken a lock.
   void check_explicit_locks();
 
   // write_locks.cpp
@@ -354,12 +357,11 @@ class SqlTransaction {
   std::span<const SqlTablePointer> unconfirmed_tables_;
   RowLockSet row_locks_;
   std::map<ConflictKey, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
-  RowLockTable::HolderPointer
-      explicit_holder_;            // Of the first lock that a statement has asked for.
   std::vector<Step> lock_checks_;  // Of the locked rows. Like the locks, they outlast a restart.
+  std::map<ConflictKey, Step> unconfirmed_lock_checks_;
   std::optional<AdvisoryLocks> advisory_locks_;
-  std::vector<std::function<void()>> undo_actions_;  // Of the client's statement.
-  std::optional<TransactionId> id_;                  // From get_or_create_id.
+  std::vector<std::function<void()>> undo_actions_;
+  std::optional<TransactionId> id_;  // From get_or_create_id.
   std::optional<TransactionId> last_commit_id_;
   std::optional<TransactionId> previous_commit_id_;  // The unreported one before that.
   Epoch read_epoch_;  // An upper bound of the epochs of all that was read.
@@ -373,7 +375,7 @@ class SqlTransaction {
   bool has_client_statement_conflict_ = false;
   bool locks_writes_ = false;
   bool requires_explicit_locks_ = false;
-  bool has_lost_cluster_lock_ = false;
+  bool has_lost_lock_ = false;
   bool can_outlive_error_ = false;
   bool waits_for_durability_ = false;
 };

@@ -31,8 +31,10 @@ void SqlTransaction::roll_back_steps(std::size_t step_count) {
 }
 
 void SqlTransaction::run_undo_actions(std::size_t count) {
-  for (; undo_actions_.size() > count; undo_actions_.pop_back()) {
-    undo_actions_.back()();
+  while (undo_actions_.size() > count) {
+    const std::function<void()> action = std::move(undo_actions_.back());
+    undo_actions_.pop_back();
+    action();
   }
 }
 

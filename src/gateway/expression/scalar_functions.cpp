@@ -193,9 +193,12 @@ Value hash_text(const ScalarCall& call) {
 
 Value take_advisory_lock(const ScalarCall& call) {
   const auto first = static_cast<std::uint64_t>(call.get_integer(0));
-  call.session.take_advisory_lock(
-      call.arguments.size() == 1 ? first
-                                 : first << 32 ^ static_cast<std::uint32_t>(call.get_integer(1)));
+  // As in PostgreSQL, the key (0, 3) is not the key 3.
+  constexpr std::uint64_t kPairMask = 0xC2B2'AE3D'27D4'EB4F;
+  call.session.take_advisory_lock(call.arguments.size() == 1
+                                      ? first
+                                      : kPairMask ^ first << 32 ^
+                                            static_cast<std::uint32_t>(call.get_integer(1)));
   return "";
 }
 

@@ -73,6 +73,12 @@ bool ProgramSteps::lock_rows(SqlTransaction& transaction, const TransactionResul
     }
     if (transaction.lock_rows(*step.table, std::move(lock_keys))) {
       transaction.lease_rows(step.table, std::move(keys));
+      // Only the first source with one row for its key is known to return what it has read.
+      const bool returns_all_rows =
+          plan.target.offset == 0 &&
+          (plan.access.kind == KeyKind::kPrimary || plan.access.kind == KeyKind::kUnique);
+      transaction.confirm_all_row_locks(returns_all_rows ? reply[source->operation].get_row_count()
+                                                         : 0);
       has_new_lock = true;
     }
   }

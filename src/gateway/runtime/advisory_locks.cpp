@@ -11,12 +11,20 @@ namespace {
 constexpr std::size_t kMaxAdvisoryLockCount = 4096;
 constexpr std::uint64_t kAdvisoryShardCount = 1024;
 constexpr Duration kMaxAdvisoryRetryDelay = 32ms;
-constexpr Duration kAdvisoryLockExpiry = 5s;  // Ten renewals.
+constexpr Duration kAdvisoryLockExpiry = 5s;                    // Ten renewals.
+constexpr std::uint64_t kQueueKeyMask = 0x9E37'79B9'7F4A'7C15;  // The lowest keys are in use.
 constexpr const char* kHolderColumn = "renewal_count";
 constexpr const char* kRenewalTimeColumn =
     "period_count";  // In milliseconds of the cluster's clock.
 
 KeySelector select_lock_row() { return {parameter(0), parameter(1)}; }
+
+Program make_release_program() {
+  Program release;
+  release.erase(kStagingLeaseTable, select_lock_row())
+      .skip_unless(column(kHolderColumn) == parameter(2));
+  return release;
+}
 
 std::int64_t read_cluster_milliseconds(AsyncClient& client) {
   return client.get_cluster_time().time_since_epoch() / 1ms;
@@ -31,7 +39,7 @@ AdvisoryLocks::AdvisoryLocks(ClusterContext& cluster, SessionTask& task)
 
 AdvisoryLocks::~AdvisoryLocks() {
   for (const std::uint64_t key : keys_) {
-    release_lock(key);
+    erase_lock_row(key);
   }
 }
 
@@ -47,11 +55,8 @@ void AdvisoryLocks::renew_locks() {
   }
 }
 
-void AdvisoryLocks::release_lock(std::uint64_t key) {
-  Program release;
-  release.erase(kStagingLeaseTable, select_lock_row())
-      .skip_unless(column(kHolderColumn) == parameter(2));
-  execute_in_background(release, list_lock_parameters(key));
+void AdvisoryLocks::erase_lock_row(std::uint64_t key) {
+  execute_in_background(make_release_program(), list_lock_parameters(key));
 }
 
 void AdvisoryLocks::execute_in_background(const Program& program,
@@ -61,21 +66,27 @@ void AdvisoryLocks::execute_in_background(const Program& program,
                                 [](const TransactionResult& /*result*/) {});
 }
 
-void AdvisoryLocks::acquire_lock(std::uint64_t key) {
-  constexpr std::uint64_t kKeyMask = 0x9E37'79B9'7F4A'7C15;  // The lowest keys are in use.
+void AdvisoryLocks::release_lock(std::uint64_t key) {
+  keys_.erase(key);
+  queue_locks_.release_lock(key ^ kQueueKeyMask);
+  // A background request could erase the row of a later acquisition.
+  std::ignore = execute_program(make_release_program(), list_lock_parameters(key));
+}
+
+bool AdvisoryLocks::acquire_lock(std::uint64_t key) {
   if (keys_.contains(key)) {
-    return;
+    return false;
   }
   if (keys_.size() == kMaxAdvisoryLockCount) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "the transaction has {} advisory locks",
                    kMaxAdvisoryLockCount);
   }
   const TimePoint start_time = read_clock();
-  queue_locks_.acquire_locks({key ^ kKeyMask});
+  queue_locks_.acquire_locks({key ^ kQueueKeyMask});
   // After an outage, the wait gives the holder time for a renewal.
   const TimePoint takeover_time = start_time + 1s;
   // An interrupted request may have taken it.
-  absl::Cleanup release = [&] { release_lock(key); };
+  absl::Cleanup release = [&] { erase_lock_row(key); };
   for (Duration delay = 1ms; !try_acquire_lock(key, read_clock() >= takeover_time);
        delay = std::min(2 * delay, kMaxAdvisoryRetryDelay)) {
     task_.check_lock_timeout(start_time);
@@ -90,6 +101,7 @@ void AdvisoryLocks::acquire_lock(std::uint64_t key) {
   }
   std::move(release).Cancel();
   keys_.insert(key);
+  return true;
 }
 
 bool AdvisoryLocks::try_acquire_lock(std::uint64_t key, bool may_take_over) {

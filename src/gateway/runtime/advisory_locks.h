@@ -17,14 +17,16 @@ class AdvisoryLocks {
   ~AdvisoryLocks();
 
   // Waits until the timeout of the statement or else of the gateway, which also ends a deadlock.
-  void acquire_lock(std::uint64_t key);
+  // Returns false if the transaction has the lock already.
+  bool acquire_lock(std::uint64_t key);
+  void release_lock(std::uint64_t key);
   // Returns false if another transaction has taken one of the locks.
   bool are_locks_held();
 
  private:
   bool try_acquire_lock(std::uint64_t key, bool may_take_over);
   void renew_locks();
-  void release_lock(std::uint64_t key);
+  void erase_lock_row(std::uint64_t key);
   void execute_in_background(const Program& program, const std::vector<Value>& parameters);
   // Returns the key of its row, and the holder.
   [[nodiscard]] std::vector<Value> list_lock_parameters(std::uint64_t key) const;

@@ -220,6 +220,13 @@ void RowLockTable::release_lock(std::uint64_t key, Mode mode, const SessionTask&
   shard.pass_on_lock(key, lock);
 }
 
+bool RowLockTable::is_last_owner(std::uint64_t key, const SessionTask& task) {
+  Shard& shard = shards_[key % shards_.size()];
+  const std::lock_guard guard(shard.mutex);
+  const auto entry = shard.locks.find(key);
+  return entry != shard.locks.end() && entry->second.owner && entry->second.owner->task == &task;
+}
+
 void RowLockTable::Shard::pass_on_lock(std::uint64_t key, Lock& lock) {
   if (!lock.waiters.empty()) {
     lock.waiters.front()->wake_from_any_thread();

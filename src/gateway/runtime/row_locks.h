@@ -55,6 +55,8 @@ class RowLockTable {
   // it. After kLockLease, they lose it. `key` has Scope::kTable.
   void wait_for_current_holders(std::uint64_t key, SessionTask& task);
   void release_lock(std::uint64_t key, Mode mode, const SessionTask& task);
+  // Returns true if `task` owns the lock, or has lost it but nobody has taken it.
+  bool is_last_owner(std::uint64_t key, const SessionTask& task);
 
  private:
   struct Lock {
@@ -107,8 +109,9 @@ class RowLockSet {
   // Returns false if another session holds the lock. Precondition: the mode is kExclusive.
   bool try_acquire_lock(std::uint64_t key);
   void release_lock(std::uint64_t key);
-  // Returns the holder of the last acquired lock.
-  [[nodiscard]] const RowLockTable::HolderPointer& get_holder() const { return holder_; }
+  [[nodiscard]] bool is_last_owner(std::uint64_t key) const {
+    return table_.is_last_owner(key, task_);
+  }
 
  private:
   void release_all_locks();

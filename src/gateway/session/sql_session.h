@@ -124,6 +124,7 @@ class SqlSession final : public SessionContext {
     std::uint64_t number = 0;
     std::size_t step_count = 0;
     SessionSettings settings;
+    std::size_t undo_count = 0;
   };
 
   using PlanRunner =

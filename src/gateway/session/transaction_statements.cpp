@@ -53,8 +53,8 @@ std::string SqlSession::execute_savepoint_command(std::string_view kind, const s
       throw SqlError(sqlstate::kProgramLimitExceeded, "the transaction has {} savepoints",
                      kMaxSavepointCount);
     }
-    savepoints_.push_back(
-        {name, ++last_savepoint_number_, get_transaction().get_steps().size(), settings_});
+    savepoints_.push_back({name, ++last_savepoint_number_, get_transaction().get_steps().size(),
+                           settings_, get_transaction().get_undo_count()});
     return "SAVEPOINT";
   }
   const auto savepoint =
@@ -71,6 +71,7 @@ std::string SqlSession::execute_savepoint_command(std::string_view kind, const s
   std::vector<Savepoint> remaining = std::exchange(savepoints_, {});
   remaining.erase(savepoint.base(), remaining.end());
   channel.close_portals(remaining.back().number);
+  get_transaction().run_undo_actions(remaining.back().undo_count);
   get_transaction().roll_back_steps(remaining.back().step_count);
   settings_.restore_values(remaining.back().settings);
   savepoints_ = std::move(remaining);
