@@ -119,7 +119,7 @@ TEST_F(ClientCoreTest, RecoveryReplacesTheCatalogAndTheSession) {
   start(debit_);
   const Send send = take_send();
   EXPECT_EQ(send->schema_version, durable_catalog.get_version());
-  EXPECT_EQ(get_id(send).session.opening_epoch.generation, 2);
+  EXPECT_EQ(get_opening_epoch(get_id(send).session).generation, 2);
 }
 
 TEST_F(ClientCoreTest, CallsThatWaitForTheCatalogShareTheLimitsOfAllPartitions) {

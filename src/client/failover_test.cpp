@@ -320,7 +320,7 @@ TEST_F(FailoverTest, WriteThatAClusterRecoveryMayHaveDiscardedIsNotReportedAsAbo
   const Send interrupted = start_interrupted_debit();
   const TransactionId id = get_id(interrupted);
   refuse(interrupted, RefusalReason::kSessionClosed, kAborted);
-  answer_outcome_request(id, kAborted, {id.session.opening_epoch.generation + 1, 1});
+  answer_outcome_request(id, kAborted, {get_opening_epoch(id.session).generation + 1, 1});
   EXPECT_THAT(get_codes(), ElementsAre(kOutcomeUnknown));
 }
 

@@ -94,6 +94,7 @@ TEST_F(OptimisticRunnerTest, TransactionWithoutAWriteRunsAgainIfItsReadsAreLost)
   recover_cluster(epochs.durable);
   EXPECT_EQ(take_send(10ms)->mode, ExecuteMode::kDryRun);
   EXPECT_TRUE(results_.empty());
+  client->cancel_calls();
 }
 
 }  // namespace

@@ -69,14 +69,15 @@ bool WriteSession::has_new_acknowledgement(PartitionId home) const {
 }
 
 bool SessionManager::uses_owner_tags() const {
-  return views_.get_view().value().active_version >= kOwnerTagVersion;
+  return views_.get_view().value().active_version >= kOwnerTagVersion &&
+         context_.latest_epoch.generation <= kMaxTaggedGeneration;
 }
 
 bool SessionManager::is_usable(const WriteSession& session) const {
   return !session.is_closed() &&
-         session.get_id().opening_epoch.generation >= context_.latest_epoch.generation &&
+         get_opening_epoch(session.get_id()).generation >= context_.latest_epoch.generation &&
          context_.now - session.get_opening_time() < kSessionLifetime &&
-         (get_owner_tag(session.get_id()) != 0) == uses_owner_tags();
+         has_owner_tag(session.get_id()) == uses_owner_tags();
 }
 
 const LocalPointer<WriteSession>& SessionManager::get_open_session(SessionKind kind,

@@ -27,7 +27,7 @@ TEST_F(SessionTest, OwnerTagsStartWhenTheirVersionIsActive) {
   ++view.number.value;
   notify_subscribers();
   start(debit_);
-  EXPECT_NE(get_owner_tag(get_id(take_send(1ms)).session), 0);
+  EXPECT_TRUE(has_owner_tag(get_id(take_send(1ms)).session));
 }
 
 TEST_F(SessionTest, RefusedIdOfAnotherUserIsNoUnknownOutcome) {
@@ -48,6 +48,18 @@ TEST_F(SessionTest, ClientThatWasNotPolledOpensItsSessionInTheCurrentEpoch) {
   client->create_transaction_id_async({}, {}, store_in(id));
   run_for(1ms);
   EXPECT_EQ(get_opening_epoch(id.value()->session), epochs.announced);
+}
+
+TEST_F(SessionTest, OpeningEpochCanBePackedInto64Bits) {
+  for (SessionOwner owner = 1; owner <= 50; ++owner) {
+    start(debit_, 7, {.id_owner = owner});
+    const Send send = take_send(1ms);
+    commit(send);
+    const SessionId session = get_id(send).session;
+    EXPECT_LT(session.opening_epoch.generation, 1 << 24);
+    EXPECT_EQ(session.opening_epoch.number, epochs.announced.number);
+    EXPECT_EQ(get_opening_epoch(session), epochs.announced);
+  }
 }
 
 }  // namespace

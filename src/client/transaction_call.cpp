@@ -157,7 +157,7 @@ void TransactionCall::replace_id() {
 bool TransactionCall::was_interrupted_by_switchover() const {
   const SiteView& site = client_.views.get_view().value().site;
   return site.is_after_switchover &&
-         id_.value().session.opening_epoch.generation == site.promotion_epoch.generation;
+         get_opening_epoch(id_.value().session).generation == site.promotion_epoch.generation;
 }
 
 void TransactionCall::submit_with_new_id() { client_.dispatcher.submit(*this); }
@@ -182,7 +182,7 @@ void TransactionCall::handle_outcome_reply(const OutcomeReply& reply) {
     has_open_send = false;
     replace_id();
   } else if (reply.outcome == ErrorCode::kAborted && session_ && !was_interrupted_by_switchover() &&
-             reply.epoch.generation > id_->session.opening_epoch.generation) {
+             reply.epoch.generation > get_opening_epoch(id_->session).generation) {
     // An abort would promise that nobody has read the write. A later call with the same ID, which
     // has no `session_`, reports the final outcome as get_outcome does.
     handle_failure({ErrorCode::kAborted, "if it did, a cluster recovery has discarded its epoch"});

@@ -1,7 +1,7 @@
 #pragma once
 
-// A session belongs to the user who opened it. Its ID says so with a tag in the high bits of the
-// number of its opening epoch, so every process can check that without any state, even before the
+// A session belongs to the user who opened it. Its ID says so with a tag in its generation and
+// its nonce, so every process can check that without any state, even before the
 // session's first write. Another tag makes another session. Earlier libraries set none.
 
 #include <array>
@@ -16,35 +16,40 @@ using SessionOwner = std::uint64_t;
 
 // The active version from which nodes accept an owner tag.
 inline constexpr ProtocolVersion kOwnerTagVersion = kVersion6;
-inline constexpr int kOwnerTagShift = 44;
-inline constexpr std::uint64_t kMaxOwnerTag = (1 << 19) - 1;  // Numbers stay below 2^63.
+
+// Applications pack a generation into 24 bits. The highest one marks a tagged session, and the next
+// 7 hold one part of the tag. A later generation than kMaxTaggedGeneration has no tags.
+inline constexpr std::uint32_t kOwnerTagMarker = 1 << 23;
+inline constexpr std::uint32_t kMaxTaggedGeneration = (1 << 16) - 1;
+inline constexpr std::uint32_t kOwnerTagGenerationMask = 0x7F << 16;
+inline constexpr std::uint64_t kOwnerTagNonceMask = 0x3F;
 
 inline SessionOwner get_session_owner(std::string_view user) { return hash_partition_key(user); }
 
-constexpr std::uint64_t get_owner_tag(const SessionId& session) {
-  return session.opening_epoch.number >> kOwnerTagShift;
+constexpr bool has_owner_tag(const SessionId& session) {
+  return (session.opening_epoch.generation & kOwnerTagMarker) != 0;
 }
 
 constexpr Epoch get_opening_epoch(const SessionId& session) {
-  return {session.opening_epoch.generation,
-          session.opening_epoch.number & ((std::uint64_t{1} << kOwnerTagShift) - 1)};
+  constexpr std::uint32_t kTagBits = kOwnerTagMarker | kOwnerTagGenerationMask;
+  const auto [generation, number] = session.opening_epoch;
+  return {has_owner_tag(session) ? generation & ~kTagBits : generation, number};
 }
 
-// It depends on the nonce, so no two users have the same tags.
-inline std::uint64_t compute_owner_tag(const SessionId& session, SessionOwner owner) {
-  const std::array<std::uint64_t, 2> fields = {session.nonce, owner};
-  return 1 + hash_partition_key({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}) %
-                 kMaxOwnerTag;
-}
-
-// Precondition: `session` has no tag.
-inline SessionId add_owner_tag(SessionId session, SessionOwner owner) {
-  session.opening_epoch.number |= compute_owner_tag(session, owner) << kOwnerTagShift;
-  return session;
+// Replaces any earlier tag. It depends on the nonce, so no two users have the same tags.
+// Precondition: the session's generation is at most kMaxTaggedGeneration.
+inline SessionId add_owner_tag(const SessionId& session, SessionOwner owner) {
+  const std::uint64_t nonce = session.nonce & ~kOwnerTagNonceMask;
+  const std::array<std::uint64_t, 2> fields = {nonce, owner};
+  const std::uint64_t hash =
+      hash_partition_key({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
+  Epoch epoch = get_opening_epoch(session);
+  epoch.generation |= kOwnerTagMarker | (hash & kOwnerTagGenerationMask);
+  return {epoch, nonce | (hash & kOwnerTagNonceMask)};
 }
 
 inline bool has_other_owner(const SessionId& session, SessionOwner owner) {
-  return get_owner_tag(session) != 0 && get_owner_tag(session) != compute_owner_tag(session, owner);
+  return has_owner_tag(session) && session != add_owner_tag(session, owner);
 }
 
 // Fails with kPermissionDenied unless `user` may execute, query and acknowledge the IDs of

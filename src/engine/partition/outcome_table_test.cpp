@@ -222,7 +222,9 @@ TEST(OutcomeTableTest, DropsTheUndoneRepliesOfAnEarlierRelease) {
 }
 
 TEST(OutcomeTableTest, SessionsOfAllOwnersExpireByTheirOpeningEpochs) {
-  const auto get_id = [](std::uint64_t index) { return add_owner_tag({{1, index}, index}, 5); };
+  const auto get_id = [](std::uint64_t index) {
+    return add_owner_tag({{1, index}, index << 8}, 5);
+  };
   OutcomeTable table(kMiB);
   for (std::uint64_t index = 1; index <= 2000; ++index) {
     table.add_outcome({{get_id(index), 0}, true}, {1, index});

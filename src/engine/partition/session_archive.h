@@ -15,8 +15,8 @@ namespace tessdb {
 // Sessions expire in this order.
 struct SessionOrder {
   bool operator()(const SessionId& left, const SessionId& right) const {
-    return std::tuple(get_opening_epoch(left), left.nonce, get_owner_tag(left)) <
-           std::tuple(get_opening_epoch(right), right.nonce, get_owner_tag(right));
+    return std::tuple(get_opening_epoch(left), left.nonce, left.opening_epoch.generation) <
+           std::tuple(get_opening_epoch(right), right.nonce, right.opening_epoch.generation);
   }
 };
 

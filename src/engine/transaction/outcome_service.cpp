@@ -257,7 +257,7 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
 
 bool OutcomeService::is_session_closed(const SessionId& session, std::uint32_t sequence) const {
   return sequence > kMaxSequence || primary_.state.get_outcomes().is_expired(session) ||
-         session.opening_epoch.generation < primary_.state.get_epoch().generation;
+         get_opening_epoch(session).generation < primary_.state.get_epoch().generation;
 }
 
 Status OutcomeService::check_epoch_announced(Epoch epoch) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/session_owner.h"
 #include "testing/history/history_file.h"
 
 namespace tessdb::history {
@@ -18,7 +19,7 @@ Analysis::Analysis(const History& checked_history, const CheckOptions& check_opt
     // A transaction executes only in the generation of its ID.
     const Epoch epoch = operation.epoch.generation != 0
                             ? operation.epoch
-                            : operation.transaction_id.session.opening_epoch;
+                            : get_opening_epoch(operation.transaction_id.session);
     operations.push_back({.operation = &operation,
                           .vertex = static_cast<PrecedenceGraph::Vertex>(operations.size()),
                           .earliest_time = operation.start_time,

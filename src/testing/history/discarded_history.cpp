@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "protocol/session_owner.h"
+
 namespace tessdb::history {
 
 History remove_revoked_answers(History history, Timestamp discard_time) {
@@ -31,7 +33,7 @@ History remove_revoked_answers(History history, Timestamp discard_time) {
     // The recorder keeps no epoch of a conflict.
     if (write.completion == Completion::kFailed && write.end_time > fork_time &&
         fork_generation != 0 &&
-        write.transaction_id.session.opening_epoch.generation == fork_generation) {
+        get_opening_epoch(write.transaction_id.session).generation == fork_generation) {
       write.completion = Completion::kUnknown;
     }
     const auto revoked = revoked_epochs.find(write.epoch);

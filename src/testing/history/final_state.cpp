@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/errors.h"
+#include "protocol/session_owner.h"
 #include "testing/history/history_file.h"
 #include "testing/history/workload_schema.h"
 
@@ -88,7 +89,7 @@ Status resolve_epochs(RecordingClient& client, const WaitFunction& wait_until,
   std::vector<Operation> writes;
   std::ranges::copy_if(history.operations, std::back_inserter(writes), [&](const Operation& write) {
     const auto has_same_generation = [&](Epoch epoch) {
-      return epoch.generation == write.transaction_id.session.opening_epoch.generation;
+      return epoch.generation == get_opening_epoch(write.transaction_id.session).generation;
     };
     return write.transaction_id != TransactionId{} &&
            (unknown_epochs.contains(write.epoch) ||
