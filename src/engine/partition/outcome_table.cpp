@@ -66,7 +66,13 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
     return false;
   }
   ActiveSession& session = activate_session(identity.session);
-  if (session.outcomes.find_outcome(identity.sequence).has_value()) {
+  const std::optional<bool> earlier_outcome = session.outcomes.find_outcome(identity.sequence);
+  // A snapshot's sessions are newer than its recent commits, so a replay adds only to the latter.
+  if (record.is_committed && earlier_outcome.value_or(true)) {
+    recent_commits_.add_commit(
+        {identity.session.nonce, epoch.number, epoch.generation, identity.sequence});
+  }
+  if (earlier_outcome.has_value()) {
     return false;
   }
   const std::size_t gap_bytes =
@@ -101,6 +107,7 @@ bool OutcomeTable::add_outcome(const OutcomeRecord& record, Epoch epoch) {
 void OutcomeTable::remove_outcome(const SessionId& id, std::uint32_t sequence) {
   ActiveSession& session = activate_session(id);
   session.outcomes.remove_outcome(sequence);
+  recent_commits_.remove_newest_commit(id, sequence);
   reply_bytes_ -= session.get_reply_bytes();
   session.replies.erase_reply(sequence);
   session.kept_replies.erase_reply(sequence);

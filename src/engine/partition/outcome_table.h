@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "engine/partition/recent_commits.h"
 #include "engine/partition/retained_replies.h"
 #include "engine/partition/sequence_outcomes.h"
 #include "engine/partition/session_archive.h"
@@ -36,6 +37,8 @@ class OutcomeTable {
   // Precondition: the ID has an outcome. The result is valid until the table changes.
   [[nodiscard]] std::optional<RetainedReply> find_reply(const SessionId& id,
                                                         std::uint32_t sequence) const;
+  [[nodiscard]] const RecentCommits& get_recent_commits() const { return recent_commits_; }
+  void install_recent_commit(const RecentCommit& commit) { recent_commits_.add_commit(commit); }
 
   // Returns true if the client has acknowledged the reply of `identity`, or its session has no
   // retained reply. Precondition: the ID has an outcome.
@@ -119,6 +122,7 @@ class OutcomeTable {
   // Has every session. The value of an active one is empty.
   SessionArchive archive_;
   boost::unordered_flat_map<SessionId, std::unique_ptr<ActiveSession>> active_sessions_;
+  RecentCommits recent_commits_;
   mutable SequenceOutcomes decoded_outcomes_;
 };
 

@@ -239,5 +239,18 @@ TEST(OutcomeTableTest, SessionsOfAllOwnersExpireByTheirOpeningEpochs) {
   EXPECT_EQ(copy.find_session(get_id(1501))->find_outcome(0), true);
 }
 
+TEST(OutcomeTableTest, KeepsTheEpochsOfABoundedNumberOfConfirmedCommits) {
+  OutcomeTable table(kMiB);
+  constexpr std::uint32_t kCount = RecentCommits::kMaxCount + 2;
+  for (std::uint32_t sequence = 0; sequence < kCount; ++sequence) {
+    table.add_outcome({{kSession, sequence}, true}, {1, sequence});
+  }
+  table.remove_outcome(kSession, kCount - 1);
+  const RecentCommits& commits = table.get_recent_commits();
+  EXPECT_EQ(commits.find_epoch(kSession, 1), std::nullopt);
+  EXPECT_EQ(commits.find_epoch(kSession, 2), (Epoch{1, 2}));
+  EXPECT_EQ(commits.find_epoch(kSession, kCount - 1), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tessdb

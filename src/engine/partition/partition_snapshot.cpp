@@ -167,8 +167,16 @@ void PartitionState::write_header(Buffer& output, bool is_for_digest) const {
     }
   } else {
     header.write_schema_versions = store_.list_write_schema_versions();
+    header.recent_commits = outcomes_.get_recent_commits().list_commits();
   }
+  const std::size_t start = output.size();
   encode(output, header);
+  if (is_for_digest) {
+    // Release 0.5.0 hashes a header without the last field.
+    output.truncate(output.size() - encode_to_string(header.recent_commits).size());
+    store_unaligned(output.data() + start,
+                    static_cast<std::uint32_t>(output.size() - start - sizeof(std::uint32_t)));
+  }
 }
 
 Status PartitionState::install_header(ByteView encoded) {
@@ -183,6 +191,9 @@ Status PartitionState::install_header(ByteView encoded) {
   epoch_ = header->epoch;
   closed_epoch_ = header->closed_epoch;
   outcomes_.set_expiry_epoch(header->expiry_epoch);
+  for (const RecentCommit& commit : header->recent_commits) {
+    outcomes_.install_recent_commit(commit);
+  }
   store_.set_catalog(std::move(header->catalog));
   store_.install_write_schema_versions(header->write_schema_versions);
   // Release 0.1.0 wrote them in the order of their IDs.

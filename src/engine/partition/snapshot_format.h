@@ -28,6 +28,7 @@ struct SnapshotHeader {
   std::vector<Outage> outages{};
   RowStore::WriteSchemaVersions write_schema_versions{};
   std::vector<EpochInterval> epoch_intervals{};
+  std::vector<RecentCommit> recent_commits{};  // Release 0.5.0 wrote none, and skips them.
 };
 
 }  // namespace tessdb

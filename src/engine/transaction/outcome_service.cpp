@@ -249,9 +249,11 @@ void OutcomeService::handle_outcome_request(const Requester& requester,
       retained ? encode_to_string(
                      EncodedExecuteReply{requester.request_id, retained->epoch, {retained->reply}})
                : std::string();
+  const Epoch epoch =
+      find_commit_epoch({request.session, request.sequence}, outcome == ErrorCode::kOk && !retained)
+          .value_or(primary_.state.get_epoch());
   primary_.replies.queue_durable_reply(
-      requester,
-      OutcomeReply{requester.request_id, outcome, primary_.state.get_epoch(), {execute_reply}},
+      requester, OutcomeReply{requester.request_id, outcome, epoch, {execute_reply}},
       primary_.state.get_epoch());
 }
 
@@ -339,28 +341,36 @@ std::optional<RetainedReply> OutcomeService::find_reply(const WriteIdentity& ide
                                                                                      : std::nullopt;
 }
 
+std::optional<Epoch> OutcomeService::find_commit_epoch(const WriteIdentity& identity,
+                                                       bool is_committed) const {
+  return is_committed ? primary_.state.get_outcomes().get_recent_commits().find_epoch(
+                            identity.session, identity.sequence)
+                      : std::nullopt;
+}
+
 void OutcomeService::repeat_reply(Requesters requesters, const WriteIdentity& identity,
                                   bool is_committed) {
   primary_.environment.metrics.resent_writes.add();
   const std::optional<RetainedReply> retained = find_reply(identity, is_committed);
-  const auto queue_replies = [&](Epoch epoch, ByteView body) {
+  const std::optional<Epoch> own_epoch =
+      retained ? retained->epoch : find_commit_epoch(identity, is_committed);
+  const auto queue_replies = [&](ByteView body) {
     for (Requester requester : requesters) {
-      // A recovery may discard the commit, so its resend is held like a new write. The commit's
-      // epoch was freed with its reply, and a later one has the same status only once it is
-      // durable.
+      // A recovery may discard the commit, so its resend is held like a new write. A later epoch
+      // than its own has the same status only once it is durable.
       requester.waits_for_durability |=
-          is_committed && (!retained || primary_.environment.epochs.may_need_recovery);
-      queue_write_replies({&requester, 1}, epoch, body);
+          is_committed && (!own_epoch || primary_.environment.epochs.may_need_recovery);
+      queue_write_replies({&requester, 1}, own_epoch.value_or(primary_.state.get_epoch()), body);
     }
   };
   if (retained) {
-    return queue_replies(retained->epoch, retained->reply);
+    return queue_replies(retained->reply);
   }
   const Failure discarded{
       is_committed ? Status(ErrorCode::kResultsDiscarded,
                             "the transaction committed; its results were freed")
                    : Status(ErrorCode::kAborted, "the transaction aborted; its error was freed")};
-  queue_replies(primary_.state.get_epoch(), encode_reply_body({discarded}));
+  queue_replies(encode_reply_body({discarded}));
 }
 
 ByteView OutcomeService::encode_reply_body(const ReplyContent& result) {

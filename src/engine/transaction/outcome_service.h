@@ -78,6 +78,9 @@ class OutcomeService {
   // Precondition: the ID's outcome is `is_committed`.
   [[nodiscard]] std::optional<RetainedReply> find_reply(const WriteIdentity& identity,
                                                         bool is_committed) const;
+  // Returns std::nullopt unless the ID is a recent commit.
+  [[nodiscard]] std::optional<Epoch> find_commit_epoch(const WriteIdentity& identity,
+                                                       bool is_committed) const;
   void repeat_reply(Requesters requesters, const WriteIdentity& identity, bool is_committed);
   // Returns the encoding of the fields of an ExecuteReply from `status` on.
   ByteView encode_reply_body(const ReplyContent& result);
