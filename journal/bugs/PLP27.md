@@ -7,3 +7,6 @@
 - **Fix:** each follows PostgreSQL's rule.
 - **Cost:** none.
 - **Test:** `test_builtin_functions`.
+
+Later inputs of the same kind were `array_agg` and subscripts of `char(n)`, the separator of `concat_ws`, `sign` of NaN
+and a number cast from `jsonb` to `boolean`.

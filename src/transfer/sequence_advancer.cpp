@@ -68,11 +68,14 @@ Status SequenceAdvancer::advance_sequence(const Sequence& sequence) {
     return {};
   }
   const gateway::SequenceMapping& mapping = sequence.mapping;
-  return client_
-      ->execute(build_sequence_advance(mapping.table, mapping.column),
-                {mapping.get_counter_before(__int128{*sequence.max_value} + 1)},
-                {.waits_for_durability = true})
-      .get_status();
+  const Status status =
+      client_
+          ->execute(build_sequence_advance(mapping.table, mapping.column),
+                    {mapping.get_counter_before(__int128{*sequence.max_value} + 1)},
+                    {.waits_for_durability = true})
+          .get_status();
+  // As for COPY, a user who may only insert does not change the sequence.
+  return status.get_code() == ErrorCode::kPermissionDenied ? Status() : status;
 }
 
 }  // namespace tessdb::transfer

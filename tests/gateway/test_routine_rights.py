@@ -43,3 +43,16 @@ def test_copy_advances_a_sequence_only_for_a_user_who_may(connection, add_user):
         with user.cursor().copy("COPY event FROM STDIN") as copy:
             copy.write_row([copied_id])
         assert connection.execute("SELECT nextval('event_id_seq')").fetchone() == (next_id,)
+
+
+def test_import_needs_no_privilege_on_the_sequence_of_a_default(shared_cluster, connection,
+                                                                add_user, tmp_path):
+    name, _ = add_user()
+    for sql in ("CREATE SEQUENCE s", "CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('s'))",
+                f"GRANT ALL ON t TO {name}"):
+        connection.execute(sql)
+    path = tmp_path / "ids.csv"
+    path.write_text("id\n40\n")
+    result = test_privileges.run_as_user(shared_cluster, name, "import", "t", path)
+    assert result.returncode == 0, result.stderr
+    assert connection.execute("SELECT id, nextval('s') FROM t").fetchall() == [(40, 1)]

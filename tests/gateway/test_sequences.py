@@ -149,3 +149,18 @@ def test_copy_advances_an_identity_with_a_start(connection):
         copy.write_row([2_000_000_007])
     assert connection.execute("INSERT INTO t DEFAULT VALUES RETURNING id").fetchone() == (
         2_000_000_008,)
+
+
+def test_setval_after_a_cluster_recovery_skips_nothing(start_cluster):
+    cluster = start_cluster(node_count=2)
+    with open_sessions(cluster, 1) as (connection,):
+        connection.execute("SET tessdb.wait_for_durability = on")
+        connection.execute(CREATE_TABLE)
+        connection.execute("CREATE SEQUENCE s")
+        connection.execute("SELECT nextval('s')")
+        cluster.pause_and_kill_nodes(*cluster.process_ids)
+        cluster.start_nodes(*cluster.process_ids)
+        cluster.wait_until_live()
+        wait_until(lambda: try_insertion(connection), "an insertion")
+        connection.execute("SELECT setval('s', 1, false)")
+        assert connection.execute("SELECT nextval('s')").fetchone() == (1,)

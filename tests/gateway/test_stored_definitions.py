@@ -104,3 +104,27 @@ CREATE VIEW plan_codes AS SELECT code FROM plan""")
                  "REFERENCES plan(id) ON DELETE CASCADE", "generated always as (id * 2) stored",
                  "t AFTER INSERT ON line", 'View "public.plan_codes"'):
         assert text in output
+
+
+def test_trigger_condition_is_resolved_at_its_definition(routines):
+    routines.compare_statements("SET TIME ZONE 'Asia/Tokyo'")
+    routines.define("""
+CREATE TABLE event (id int PRIMARY KEY, time timestamptz,
+  note text DEFAULT CASE WHEN (random() > 2) IS NOT NULL THEN 'a' ELSE NULL END || 'b' NOT NULL)
+CREATE TYPE mark AS ENUM ('ab')
+CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'closed'; END $$
+CREATE TRIGGER t AFTER INSERT ON event FOR EACH ROW
+  WHEN (NEW.time >= '2021-01-01' AND NEW.note = 'ab'::mark::text) EXECUTE FUNCTION refuse()""")
+    routines.compare_statements(
+        "SET TIME ZONE 'UTC'", "INSERT INTO event VALUES (1, '2021-01-01 00:00+09')",
+        "DROP TYPE mark", "DROP TYPE mark CASCADE",
+        "INSERT INTO event VALUES (1, '2022-01-01') RETURNING note")
+
+
+def test_dropped_default_leaves_that_of_the_domain(routines):
+    routines.define("""
+CREATE DOMAIN quota AS int DEFAULT 50
+CREATE TABLE line (id int PRIMARY KEY, quota quota DEFAULT 70)""")
+    routines.compare_calls("INSERT INTO line VALUES (1)")
+    routines.compare_statements("ALTER TABLE line ALTER quota DROP DEFAULT")
+    routines.compare_calls("INSERT INTO line VALUES (2)")

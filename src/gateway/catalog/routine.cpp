@@ -276,6 +276,15 @@ std::string get_routine_name_prefix(std::string_view name) {
 
 }  // namespace
 
+ParseNode DomainType::find_default() const {
+  for (const ParseNode& constraint : definition->get_statements()[0].get_list("constraints")) {
+    if (constraint.get_text("contype") == "CONSTR_DEFAULT") {
+      return constraint["raw_expr"];
+    }
+  }
+  return {};
+}
+
 std::vector<SqlType> Routine::list_input_types() const {
   std::vector<SqlType> types;
   for (const RoutineParameter& parameter : parameters) {

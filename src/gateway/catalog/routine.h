@@ -11,6 +11,9 @@ namespace tessdb::gateway {
 inline constexpr std::size_t kMaxDefinitionSize = 128 << 10;
 
 struct DomainType {
+  // Returns the expression of its DEFAULT, which may be absent.
+  [[nodiscard]] ParseNode find_default() const;
+
   std::string name;
   std::shared_ptr<const ParseTree> definition;  // Its CREATE DOMAIN.
 };

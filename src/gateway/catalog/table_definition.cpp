@@ -71,8 +71,18 @@ class DefinitionPlanner final : public SubqueryPlanner {
       }
       return reader.read_text_until({")"});
     }
-    std::string text = reader.read_text_until({",", ")", ";", "not", "null", "check", "constraint",
-                                               "unique", "primary", "references", "generated"});
+    const TokenReader::Tokens terminators = {
+        ",",      ")",       ";",          "not",       "null", "check", "constraint",
+        "unique", "primary", "references", "generated", "case", "end"};
+    // NOT and NULL end the expression only outside CASE.
+    std::string text;
+    for (int case_depth = 0; text.empty() || case_depth > 0 || reader.is_at("case") ||
+                             !reader.is_at_any(terminators);) {
+      case_depth += reader.is_at("case") ? 1 : reader.is_at("end") ? -1 : 0;
+      text += text.empty() ? "" : " ";
+      text +=
+          reader.is_at_any(terminators) ? reader.read_token() : reader.read_text_until(terminators);
+    }
     parse_embedded_sql(fmt::format("SELECT ({})", text));
     return text;
   }

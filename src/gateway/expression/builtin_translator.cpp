@@ -187,8 +187,14 @@ ExpressionPointer ExpressionTranslator::apply_builtin(const std::string& name,
           Opcode::kToInt64, kInt4,
           {apply_binary_operator(comparison, arguments[0], make_literal(0, kInt4))});
     };
-    return make_cast(make_operator(Opcode::kSubtract, kInt4, {test_sign(">"), test_sign("<")}),
-                     arguments[0]->type.id == kNumeric ? kNumeric : kFloat8);
+    ExpressionPointer sign =
+        make_operator(Opcode::kSubtract, kInt4, {test_sign(">"), test_sign("<")});
+    if (arguments[0]->type.is_float()) {  // NaN is greater than 0.
+      sign = make_operator(Opcode::kIfElse, kInt4,
+                           {apply_binary_operator("=", arguments[0], make_literal("NaN", kUnknown)),
+                            make_literal(0, kInt4), sign});
+    }
+    return make_cast(sign, arguments[0]->type.id == kNumeric ? kNumeric : kFloat8);
   }
   if (name == "date_trunc" && arguments.size() == 3) {
     const ExpressionPointer time =
@@ -297,6 +303,10 @@ ExpressionPointer ExpressionTranslator::apply_formatting(const std::string& name
                                                          ExpressionList arguments) {
   if (arguments.size() < (name == "concat_ws" ? 2 : 1)) {
     return nullptr;
+  }
+  // The separator and the format are parameters of type text, which has no padding.
+  if ((name == "concat_ws" || name == "format") && arguments[0]->type.strip_modifier() == kChar) {
+    arguments[0] = convert_type(arguments[0], kText, CastContext::kImplicit, name);
   }
   for (ExpressionPointer& argument : arguments) {
     argument = resolve_unknown(argument);

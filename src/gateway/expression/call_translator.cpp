@@ -270,10 +270,11 @@ ExpressionPointer ExpressionTranslator::call_set_function(const std::string& nam
     arguments = {relabel_type(make_scalar_call("$list_times", arguments), {type.id, true})};
     function.columns.push_back({name, type});
   } else if (name == "unnest") {
-    for (const ExpressionPointer& array : arguments) {
+    for (ExpressionPointer& array : arguments) {
       if (!array->type.is_array) {
         throw_undefined_function(name, arguments);
       }
+      array = restore_padding(array);
       function.columns.push_back({name, array->type.get_element_type()});
     }
   } else if (arguments.size() == 2 || arguments.size() == 3) {

@@ -73,7 +73,17 @@ ExpressionPointer ExpressionTranslator::make_default(const SqlTable& table,
   const SqlType type = table.columns[column_index].type;
   if (const std::string& text = table.columns[column_index].default_text; !text.empty()) {
     NameScope scope;
-    return convert_for_column(translate_stored_text(text, scope), table.columns[column_index]);
+    // DROP DEFAULT stores this text, and leaves the default of the column's domain.
+    const SqlType declared_type =
+        text == "NULL" && planner_ != nullptr
+            ? resolve_column_type({table.get_real_name(), column.name}, planner_->get_schema(),
+                                  planner_->get_dependencies())
+            : type;
+    const ParseNode value =
+        declared_type.domain ? declared_type.domain->find_default() : ParseNode();
+    return convert_for_column(
+        value ? translate_stored_node(value, scope) : translate_stored_text(text, scope),
+        table.columns[column_index]);
   }
   const Expression computed_default = get_computed_default(column);
   if (computed_default.is_empty()) {

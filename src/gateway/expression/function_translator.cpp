@@ -359,7 +359,7 @@ ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
   if (!value->type.is_storable()) {
     throw_unsupported("an array of " + to_string(value->type));
   }
-  ExpressionList fields = {restore_padding(value)};
+  ExpressionList fields = {pad_text(value)};
   std::vector<SortKey> keys;
   for (const ParseNode& item : node.get_list("agg_order")) {
     keys.push_back(translate_sort_key(item, fields.size()));

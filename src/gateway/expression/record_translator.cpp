@@ -176,8 +176,9 @@ ExpressionPointer ExpressionTranslator::apply_indirections(
     } else {
       value = make_function(
           SqlFunction::kGetElement, value->type.get_element_type(),
-          {trim_elements(value), convert_type(translate_node(indirection["uidx"]), kInt4,
-                                              CastContext::kAssignment, "array subscript")});
+          {restore_padding(value), convert_type(translate_node(indirection["uidx"]), kInt4,
+                                                CastContext::kAssignment, "array subscript")});
+      value = value->type == kChar ? make_operator(Opcode::kTrimSpaces, kChar, {value}) : value;
     }
   }
   return value;

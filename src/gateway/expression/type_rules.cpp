@@ -241,6 +241,17 @@ ExpressionPointer TypeRules::convert_base_type(ExpressionPointer value, SqlType 
       source == kJsonb && is_explicit && (category == TypeCategory::kNumber || target == kBool);
   if (source.get_category() == TypeCategory::kJson &&
       (category == TypeCategory::kJson || is_json_scalar)) {
+    if (target == kBool) {
+      const ExpressionPointer is_boolean = make_operator(
+          Opcode::kEqual, kBool,
+          {make_scalar_call("jsonb_typeof", {value}), make_literal("boolean", kText)});
+      value = relabel_type(
+          make_scalar_call(
+              "$check_domain",
+              {value, is_boolean, make_literal(sqlstate::kInvalidParameterValue, kText),
+               make_literal("cannot cast this jsonb value to type boolean", kText)}),
+          source);
+    }
     const SqlType parsed_type = category == TypeCategory::kNumber ? kNumeric : target;
     return convert_type(make_function(SqlFunction::kParseText, parsed_type, {std::move(value)}),
                         target, context, "");
@@ -251,7 +262,7 @@ ExpressionPointer TypeRules::convert_base_type(ExpressionPointer value, SqlType 
         throw_unsupported(
             fmt::format("a cast from {} to {}", to_string(source), to_string(target)));
       }
-      return make_function(SqlFunction::kCastArray, target, {std::move(value)});
+      return make_function(SqlFunction::kCastArray, target, {trim_elements(value)});
     }
     return category == TypeCategory::kNumber ? convert_number(std::move(value), target)
            : category == TypeCategory::kTime ? convert_time(std::move(value), target)
@@ -361,8 +372,10 @@ ExpressionPointer TypeRules::assign_type(const ExpressionPointer& value, SqlType
   if (target.get_info().category == TypeCategory::kTime) {
     context_.has_current_time_literal |= has_current_time_word(text);
     if (context_.definition != nullptr && value->index != 0) {
-      context_.definition->time_literals.emplace(value->index,
-                                                 format_output(target, literal->value, {}));
+      const std::string resolved = format_output(target, literal->value, {});
+      std::string& entry =
+          context_.definition->time_literals.emplace(value->index, resolved).first->second;
+      entry = entry == resolved ? resolved : text;  // One text cannot have two values.
     }
   }
   return target.id != kChar ? literal

@@ -67,6 +67,9 @@ DefinitionRecord list_object_uses(const std::string& name, const std::string& de
       const auto tree = parse_stored_definition(definition, "ViewStmt");
       record = analyze_view(tree->get_statements()[0], read_column_counts(definition), schema, {})
                    .record;
+    } else if (name.starts_with("trigger ")) {
+      record = analyze_trigger(
+          parse_stored_definition(definition, "CreateTrigStmt")->get_statements()[0], schema, {});
     } else if (name.starts_with(get_type_object_name(""))) {
       const auto tree = parse_stored_definition(definition, "");
       const ParseNode statement = tree->get_statements()[0];
@@ -215,6 +218,36 @@ DefinitionRecord analyze_routine(const RoutinePointer& routine, const SchemaCach
       }
     }
   });
+  return record;
+}
+
+DefinitionRecord analyze_trigger(const ParseNode& statement, const SchemaCache& schema,
+                                 const FormatContext& time) {
+  DefinitionRecord record;
+  if (!statement["whenClause"]) {
+    return record;
+  }
+  const SqlTablePointer table = schema.resolve_table(statement["relation"]);
+  NamedValues columns;
+  for (const std::uint16_t index : table->visible_columns) {
+    columns.push_back(
+        {table->columns[index].name, make_column(1, index, table->columns[index].type)});
+  }
+  NameScope scope;
+  scope.add_relation("new", columns);
+  scope.add_relation("old", columns);
+  TranslationContext context{.time = time, .definition = &record};
+  Plan plan;
+  PlanningState state(schema, context, AccessPolicy::kAny, plan);
+  try {
+    ExpressionTranslator(context, scope, &state)
+        .translate_predicate(statement["whenClause"], "WHEN");
+  } catch (const SqlError& error) {
+    // Only the planner of triggers can compare whole rows, which has no literal.
+    if (error.code != sqlstate::kFeatureNotSupported) {
+      throw;
+    }
+  }
   return record;
 }
 

@@ -22,6 +22,9 @@ ViewAnalysis analyze_view(const ParseNode& statement, ColumnCounts column_counts
 // Checks the defaults and the body. The result covers the defaults and a body that is no string.
 DefinitionRecord analyze_routine(const RoutinePointer& routine, const SchemaCache& schema,
                                  const FormatContext& time, const std::function<void()>& yield);
+// `statement` is a CreateTrigStmt. The result covers its WHEN.
+DefinitionRecord analyze_trigger(const ParseNode& statement, const SchemaCache& schema,
+                                 const FormatContext& time);
 // Returns null if the types of the routine no longer exist.
 RoutinePointer find_stored_routine(const std::string& definition, const SchemaCache& schema);
 

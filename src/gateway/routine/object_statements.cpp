@@ -234,10 +234,13 @@ Definition translate_object_definition(const std::shared_ptr<const ParseTree>& t
     change.definition = record.replace_time_literals(change.definition);
     return {"CREATE DOMAIN", false, ChangeSqlObjects{{change}}};
   }
-  const bool is_trigger = statement.get_type() == "CreateTrigStmt";
-  return {is_trigger ? "CREATE TRIGGER" : "CREATE TYPE", false,
-          ChangeSqlObjects{{is_trigger ? translate_trigger_creation(*tree, schema)
-                                       : translate_type_creation(*tree, schema)}}};
+  if (statement.get_type() == "CreateTrigStmt") {
+    SqlObjectChange change = translate_trigger_creation(*tree, schema);
+    change.definition =
+        analyze_trigger(statement, schema, time).replace_time_literals(change.definition);
+    return {"CREATE TRIGGER", false, ChangeSqlObjects{{change}}};
+  }
+  return {"CREATE TYPE", false, ChangeSqlObjects{{translate_type_creation(*tree, schema)}}};
 }
 
 }  // namespace tessdb::gateway

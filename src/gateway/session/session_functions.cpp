@@ -98,10 +98,15 @@ Value SqlSession::advance_sequence(const std::vector<Value>& arguments) {
     return {};
   }
   require_write_access(identity_.role);  // The plan names the privilege that it needs.
+  const std::string table(arguments[0].get_string());
   const std::string column(arguments[1].get_string());
-  cluster_.write_sequence(task_,
-                          build_sequence_assignment(std::string(arguments[0].get_string()), column),
-                          column, arguments[2].get_int64());
+  // The first reservation after a cluster recovery skips values, so it must precede the assignment.
+  // Its errors, such as that of an exhausted sequence, do not prevent the assignment.
+  std::ignore = task_.wait_for_callback<Result<std::int64_t>>([&](auto callback) {
+    cluster_.client.allocate_sequence_values_async(table, column, 1, std::move(callback));
+  });
+  cluster_.write_sequence(task_, build_sequence_assignment(table, column), column,
+                          arguments[2].get_int64());
   return arguments[3];
 }
 

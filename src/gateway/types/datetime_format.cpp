@@ -21,7 +21,8 @@ using text::TimeScanner;
 // Returns true if `text` has one of the forms that only PostgreSQL reads.
 bool has_unsupported_format(const SqlType& type, std::string_view text) {
   static const boost::regex kDateFormats(
-      R"(^(?=.*\d).*(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))"
+      R"(^(?=.*\d).*(?<![a-z])(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?)"
+      R"(|aug(ust)?|sept?|september|oct(ober)?|nov(ember)?|dec(ember)?)(?![a-z]))"
       R"(|^(tomorrow|yesterday|today)\b|^(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? +\d|^j\d+)"
       R"(|^(0?[1-9]|1[0-2])[-/. ]([012]?\d|3[01])[-/. ](\d\d|\d{4})\b|^\d{6}\b|^\d{4}[-. ]\d{3}\b)"
       R"(|^\d{4}[. ]\d\d?[. ]\d\d?\b|\d ?[ap]m\b|\d allballs$|^\d\d?:\d\d[\d:.]* \d+-\d+-\d+)",
