@@ -115,10 +115,11 @@ Value sort_records(const ScalarCall& call) {
     return is_ordered_before(keys, left, right);
   });
   if (call.arguments[2].get_bool()) {
-    const auto duplicates = std::ranges::unique(records, [&](const auto& left, const auto& right) {
-      return !is_ordered_before(keys, left, right) && !is_ordered_before(keys, right, left);
-    });
-    records.erase(duplicates.begin(), duplicates.end());
+    const auto unique_end =
+        std::unique(records.begin(), records.end(), [&](const auto& left, const auto& right) {
+          return !is_ordered_before(keys, left, right) && !is_ordered_before(keys, right, left);
+        });
+    records.erase(unique_end, records.end());
     elements.resize(records.size());
   }
   std::ranges::transform(records, elements.begin(), [](const auto& record) { return record[0]; });
