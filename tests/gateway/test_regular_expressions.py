@@ -62,3 +62,8 @@ def test_a_slow_expression_obeys_the_timeout(connect, value):
     connection = connect(options="-c statement_timeout=50")
     with pytest.raises(psycopg.errors.QueryCanceled):
         connection.execute(f"SELECT {value}")
+
+
+def test_a_back_reference_matches_only_the_texts_of_its_group(compare):
+    for pattern in (r"(.)\1", r"\m(\w+)\s+\1\M", r"(^t)\1?"):
+        compare_matches(compare, "to the the sea " + "ab cd " * 3000, pattern)

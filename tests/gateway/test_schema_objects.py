@@ -139,7 +139,8 @@ def test_regular_expressions(routines):
     routines.compare_statements("SELECT regexp_match('a:1@b', 'a:(.*?)@(.*)')",
                                 r"SELECT repeat('a', 99) ~ '^(a*)*\1(a*)*b'")
     with pytest.raises(psycopg.errors.InvalidRegularExpression):
-        routines.gateway.execute(r"SELECT repeat('a', 200) || 'bc' ~ '^(a*)(a*)(a*)(.)\4'")
+        routines.gateway.execute(r"SELECT repeat('a', 22) || 'bc' ~ "
+                                 r"('^' || repeat('(a*)', 8) || '(.)\9$')")
 
 
 def test_collecting_aggregates_and_distinct_on(routines):

@@ -16,6 +16,7 @@ BEGIN
 END $$;
 CREATE FUNCTION reject(x int) RETURNS int STABLE LANGUAGE plpgsql AS $$
 BEGIN RAISE 'rejected'; END $$;
+CREATE FUNCTION get_due(int) RETURNS int LANGUAGE sql AS 'SELECT due FROM wallet WHERE id = $1';
 CREATE FUNCTION count_wallets() RETURNS int LANGUAGE sql AS 'SELECT count(*)::int FROM wallet';
 """
 
@@ -44,7 +45,12 @@ CREATE FUNCTION count_wallets() RETURNS int LANGUAGE sql AS 'SELECT count(*)::in
      "INSERT INTO wallet (id, note) SELECT n, count_wallets() FROM generate_series(10, 12) n",
      "INSERT INTO wallet (id, note) VALUES (20, count_wallets()), (20, count_wallets())",
      "INSERT INTO wallet (id) VALUES (21), (22) RETURNING count_wallets()"],
-], ids=["sorted", "repeated", "unreached", "limited", "earlier_rows"])
+    ["SELECT count(*) FROM wallet w, LATERAL pay(w.id) p JOIN kind k ON length(k.name) = p",
+     "SELECT count(*) FROM kind k, LATERAL pay(k.id), wallet w WHERE w.kind = k.id AND k.id = 1",
+     "SELECT id FROM (SELECT id, pay(id), count(*) OVER () FROM wallet) s WHERE id = 2",
+     "UPDATE wallet SET due = get_due(id) + (SELECT max(due) FROM wallet w "
+     "WHERE w.id < wallet.id)"],
+], ids=["sorted", "repeated", "unreached", "limited", "earlier_rows", "joined"])
 def test_calls_match_postgres(routines, statements):
     routines.define(SCHEMA)
     routines.connections[0].execute("ANALYZE")
@@ -67,3 +73,10 @@ def test_a_join_does_not_see_the_writes_of_a_subquery(routines):
     routines.define(SCHEMA)
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="same statement"):
         routines.gateway.execute("SELECT * FROM (SELECT pay(1)) s (id) JOIN payment USING (id)")
+
+
+def test_a_function_cannot_miss_rows_that_a_subquery_must_not_see(routines):
+    routines.define(SCHEMA)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="subquery reads its table"):
+        routines.gateway.execute("INSERT INTO wallet (id, due) VALUES "
+                                 "(7, (SELECT max(due) FROM wallet)), (8, get_due(7))")

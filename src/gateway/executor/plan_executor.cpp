@@ -152,13 +152,15 @@ class PlanExecutor final : public RowFunctionRunner {
       triggers_.add_row(query, row, context_.evaluator);
       ++row_count;
     };
-    RowWriter writer(query, context_, false, consume);
+    RowWriter writer(query, context_, query.writes_each_row, consume);
+    row_writer_ = query.writes_each_row ? &writer : nullptr;
     std::vector<ValueView> input(query.row_width);
     while (const std::vector<Value>* record = read_record()) {
       std::ranges::copy(*record, input.begin() + static_cast<std::ptrdiff_t>(query.copied_offset));
       writer.add_input(input);
       writer.flush_slices(kCopyBatchBytes);
     }
+    row_writer_ = nullptr;
     writer.finish_rows(choose_write_mode(query));
     triggers_.run_calls(context_);
     return row_count;
@@ -167,7 +169,11 @@ class PlanExecutor final : public RowFunctionRunner {
   void run_function(const RowFunction& function, RowView arguments, RowSink sink) override {
     check_stack_space();
     if (function.routine) {
-      return context_.routines->call_routine(function.routine, arguments, context_, sink);
+      const auto call = [&] {
+        context_.routines->call_routine(function.routine, arguments, context_, sink);
+      };
+      RowWriter* writer = function.is_volatile ? find_row_writer() : nullptr;
+      return writer != nullptr ? writer->run_volatile_call(call) : call();
     }
     if (function.kind != RowFunction::Kind::kQueries) {
       return generate_rows(function, arguments, sink);
@@ -181,6 +187,10 @@ class PlanExecutor final : public RowFunctionRunner {
   }
 
  private:
+  [[nodiscard]] RowWriter* find_row_writer() const {
+    return row_writer_ != nullptr || parent_ == nullptr ? row_writer_ : parent_->find_row_writer();
+  }
+
   void run_subquery(const RowFunction& function, RowView arguments, RowSink sink) {
     // A subquery must not see the writes of its statement.
     const auto suspension = context_.transaction.suspend_statement();
@@ -453,7 +463,7 @@ class PlanExecutor final : public RowFunctionRunner {
     };
     std::optional<RowWriter> writer;
     if (query.writes_each_row) {
-      writer.emplace(query, context_, defers_rows_, consume);
+      row_writer_ = &writer.emplace(query, context_, defers_rows_, consume);
     }
     RowBuffer inputs(query.row_width);
     join_sources(query, query.sources, std::move(first_row), [&](RowView row) {
@@ -469,6 +479,7 @@ class PlanExecutor final : public RowFunctionRunner {
     if (!writer) {
       writer.emplace(query, context_, defers_rows_, consume).add_inputs(std::move(inputs));
     }
+    row_writer_ = nullptr;
     writer->finish_rows(choose_write_mode(query));
   }
 
@@ -480,6 +491,7 @@ class PlanExecutor final : public RowFunctionRunner {
   const Plan& plan_;
   ExecutionContext context_;
   const PlanExecutor* parent_;
+  RowWriter* row_writer_ = nullptr;  // While a query with Query::writes_each_row adds its rows.
   bool defers_rows_ = has_nested_statements(plan_);
   TriggerQueue triggers_;
   std::vector<RowBuffer> results_;  // Of the queries before the main one.

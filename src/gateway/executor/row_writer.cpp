@@ -21,7 +21,11 @@ RowWriter::RowWriter(const Query& query, const ExecutionContext& context, bool d
         }
         return true;
       }),
-      executor_(*query.write, context, inputs_, consume_) {
+      executor_(*query.write, context, inputs_, consume_),
+      // A call interrupts an expression, so its flush must not evaluate another one.
+      flushes_each_row_(query.writes_each_row &&
+                        (query.write->has_gateway_checks() ||
+                         std::ranges::any_of(query.output.values, &SqlExpression::has_effect))) {
   if (query.kind == StatementKind::kInsert) {
     inputs_.add_null_row();
   }
@@ -61,6 +65,26 @@ void RowWriter::flush_slices(std::size_t byte_count) {
   }
 }
 
+void RowWriter::run_volatile_call(absl::FunctionRef<void()> call) {
+  if (flushes_each_row_) {
+    return call();
+  }
+  if (!query_.hides_written_rows || executor_.uses_slices()) {
+    executor_.flush_steps(SqlTransaction::Mode::kDryRun);
+    return call();
+  }
+  const StepList& steps = context_.transaction.get_steps();
+  const std::size_t first_index = steps.size();
+  call();
+  for (const Step& step : steps.get_steps_from(std::min(first_index, steps.size()))) {
+    if (executor_.has_pending_dependency(step)) {
+      throw_unsupported(
+          "a write whose subquery reads its table, and whose function accesses a row that it has "
+          "written");
+    }
+  }
+}
+
 void RowWriter::finish_rows(SqlTransaction::Mode mode) {
   if (!executor_.has_added_step()) {
     query_.write->operation->check_constants(context_.evaluator);
@@ -76,13 +100,20 @@ void RowWriter::insert_rows(RowView input) {
 }
 
 void RowWriter::finish_row() {
+  if (flushes_each_row_) {
+    executor_.flush_steps(SqlTransaction::Mode::kDryRun);
+  }
   if (query_.writes_each_row) {
-    flush_rows(SqlTransaction::Mode::kDryRun);
+    pass_deferred_rows();
   }
 }
 
 void RowWriter::flush_rows(SqlTransaction::Mode mode) {
   executor_.flush_steps(mode);
+  pass_deferred_rows();
+}
+
+void RowWriter::pass_deferred_rows() {
   if (deferred_rows_.size() == 0) {
     return;
   }

@@ -18,11 +18,14 @@ class RowWriter {
   void add_inputs(RowBuffer inputs);
   // Lets a large statement write the rows so far, if they have at least `byte_count` bytes.
   void flush_slices(std::size_t byte_count);
+  // For Query::writes_each_row. `call` runs a volatile function, which must see the rows so far.
+  void run_volatile_call(absl::FunctionRef<void()> call);
   void finish_rows(SqlTransaction::Mode mode);
 
  private:
   void insert_rows(RowView input);
   void finish_row();
+  void pass_deferred_rows();
   void flush_rows(SqlTransaction::Mode mode);
 
   const Query& query_;
@@ -32,6 +35,7 @@ class RowWriter {
   RowBuffer deferred_rows_;
   const std::function<bool(std::size_t, RowView)> consume_;
   TableExecutor executor_;
+  bool flushes_each_row_;  // Otherwise only a volatile call does.
 };
 
 }  // namespace tessdb::gateway

@@ -63,6 +63,15 @@ void TableExecutor::add_insertion(RowView input, const ExpressionList& values) {
   add_step(plan_.operation);
 }
 
+bool TableExecutor::has_pending_dependency(const Step& step) {
+  for (; indexed_step_count_ < steps_.size(); ++indexed_step_count_) {
+    provided_keys_.insert(steps_[indexed_step_count_].provided.begin(),
+                          steps_[indexed_step_count_].provided.end());
+  }
+  return std::ranges::any_of(step.needed,
+                             [&](ConflictKey key) { return provided_keys_.contains(key); });
+}
+
 void TableExecutor::flush_batch() {
   if (const std::optional<SlicedTables::Batch> batch = std::exchange(batch_, std::nullopt)) {
     if (requires_order_) {
@@ -114,6 +123,8 @@ void TableExecutor::flush_steps(Mode mode) {
   step_inputs_.clear();
   pending_keys_.clear();
   pending_conflict_keys_.clear();
+  provided_keys_.clear();
+  indexed_step_count_ = 0;
   if (transaction.lock_rows(*plan_.target.table, std::exchange(read_rows_, {}))) {
     transaction.lease_rows(plan_.target.table, std::move(read_keys_));
     throw StatementConflict("a row may have changed before it was locked");

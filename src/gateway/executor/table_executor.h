@@ -64,6 +64,8 @@ class TableExecutor {
   [[nodiscard]] std::size_t get_pending_bytes() const {
     return batch_ ? batch_->operations->get_byte_count() : 0;
   }
+  // Returns true if `step` depends on one of the added steps that have not been flushed.
+  bool has_pending_dependency(const Step& step);
   // Executes the added steps, and passes their rows on.
   void flush_steps(SqlTransaction::Mode mode);
   // Instead of steps, reads the whole table outside the transaction.
@@ -113,6 +115,8 @@ class TableExecutor {
 
   std::vector<Step> steps_;                   // Not executed yet.
   std::optional<SlicedTables::Batch> batch_;  // In place of `steps_`, for `slices_`.
+  std::set<ConflictKey> provided_keys_;       // By the first `indexed_step_count_` of `steps_`.
+  std::size_t indexed_step_count_ = 0;
   std::deque<std::size_t> step_inputs_;
   std::size_t step_count_ = 0;  // With the flushed ones, like `byte_count_`.
   std::size_t byte_count_ = 0;

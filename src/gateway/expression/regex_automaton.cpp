@@ -46,6 +46,18 @@ bool has_group(const RegexNode& node) {
   return node.kind == RegexNode::Kind::kGroup || std::ranges::any_of(node.children, has_group);
 }
 
+const RegexNode* find_group(const RegexNode& node, std::size_t group_number) {
+  if (node.kind == RegexNode::Kind::kGroup && node.group_number == group_number) {
+    return &node;
+  }
+  for (const RegexNode& child : node.children) {
+    if (const RegexNode* group = find_group(child, group_number)) {
+      return group;
+    }
+  }
+  return nullptr;
+}
+
 bool has_reference(const RegexNode& node) {
   return node.kind == RegexNode::Kind::kBackReference ||
          std::ranges::any_of(node.children, has_reference);
@@ -78,16 +90,21 @@ class AutomatonBuilder {
 
   RegexPart add_node(const RegexNode& node, std::uint32_t begin, std::uint32_t end) {
     check_stack_space();
+    // The constraints of a group do not apply where its text is repeated.
+    if (is_in_reference_ &&
+        (node.kind == RegexNode::Kind::kAnchor || node.kind >= RegexNode::Kind::kLookahead)) {
+      add_edge(begin, end);
+      return {Kind::kPlain, begin, end};
+    }
     switch (node.kind) {
       case RegexNode::Kind::kCharacter:
       case RegexNode::Kind::kAnchor:
         add_edge(begin, end, &node);
         break;
       case RegexNode::Kind::kBackReference: {
-        const std::uint32_t loop = add_state();
-        add_edge(begin, loop);
-        add_edge(loop, loop, &node);
-        add_edge(loop, end);
+        const bool was_in_reference = std::exchange(is_in_reference_, true);
+        add_node(*find_group(automaton_.pattern.root, node.group_number), begin, end);
+        is_in_reference_ = was_in_reference;
         return {.kind = Kind::kBackReference,
                 .begin = begin,
                 .end = end,
@@ -195,6 +212,7 @@ class AutomatonBuilder {
   }
 
   RegexAutomaton& automaton_;
+  bool is_in_reference_ = false;
 };
 
 }  // namespace

@@ -5,7 +5,8 @@
 namespace tessdb::gateway {
 
 // The states from `begin` to `end` accept the texts of a part of the pattern. For a back reference
-// they accept any text. The children say how the groups divide a match, by PostgreSQL's rules.
+// they accept the texts of its group. The children say how the groups divide a match, by
+// PostgreSQL's rules.
 struct RegexPart {
   enum class Kind : std::uint8_t {
     kPlain,          // It has no group and no back reference.
@@ -30,7 +31,7 @@ struct RegexPart {
 struct RegexAutomaton {
   struct Edge {
     std::uint32_t target = 0;
-    // Null, a character, a back reference, or a test that consumes nothing.
+    // Null, a character, or a test that consumes nothing.
     const RegexNode* node = nullptr;
     std::uint32_t lookaround_index = 0;
   };

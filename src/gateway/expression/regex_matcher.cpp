@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kRegexStepsPerYield = 20'000;
 constexpr std::size_t kMaxBackReferenceFailureCount = 1'000'000;
+constexpr std::size_t kBackReferenceFailuresPerCharacter = 16;  // In addition.
 
 }  // namespace
 
@@ -86,10 +87,8 @@ void RegexMatcher::scan_text(const RegexPart& part, Span range, bool is_anchored
         }
         count_steps(1);
         for (const auto& edge : automaton_.edges[state]) {
-          if (edge.node != nullptr && (edge.node->kind == RegexNode::Kind::kCharacter ||
-                                       edge.node->kind == RegexNode::Kind::kBackReference)) {
-            if (position < range.end &&
-                (edge.node->group_number != 0 || edge.node->characters.contains(text_[position]))) {
+          if (edge.node != nullptr && edge.node->kind == RegexNode::Kind::kCharacter) {
+            if (position < range.end && edge.node->characters.contains(text_[position])) {
               next_threads.push_back({edge.target, thread.begin});
             }
           } else if (edge.node == nullptr || passes_test(edge, position)) {
@@ -200,7 +199,8 @@ bool RegexMatcher::assign_groups(const RegexPart& part, Span span) {
   if (repeats_group(part.node->group_number, span)) {
     return true;
   }
-  if (++failure_count_ > kMaxBackReferenceFailureCount) {
+  if (++failure_count_ >
+      kMaxBackReferenceFailureCount + kBackReferenceFailuresPerCharacter * text_.size()) {
     throw_invalid_regex("its back references need too many attempts");
   }
   return false;

@@ -328,14 +328,22 @@ AccessPath FromClause::choose_path(const Item& item, SourceSet known_sources) co
                             state_.policy);
 }
 
-// It precedes only a table whose key it computes.
+// It follows the sources that are written before it, except a table whose key it computes.
 int FromClause::rank_volatile_call(const Item& item, SourceSet known_sources) const {
-  const bool provides_key = std::ranges::any_of(items_, [&](const Item& other) {
-    return other.builder && (other.bit & known_sources) == 0 &&
-           !choose_path(other, known_sources).has_key() &&
-           choose_path(other, known_sources | item.bit).has_key();
+  const bool waits_for_source = std::ranges::any_of(items_, [&](const Item& other) {
+    const bool needs_key = other.builder && !choose_path(other, known_sources).has_key() &&
+                           choose_path(other, known_sources | item.bit).has_key();
+    return other.bit < item.bit && (other.bit & known_sources) == 0 && !needs_key;
   });
-  return provides_key ? 1 : -1;
+  return waits_for_source ? -1 : kQueryResultRank;
+}
+
+// Otherwise the call would be repeated for each row of `item`.
+bool FromClause::waits_for_volatile_call(const Item& item, SourceSet known_sources) const {
+  return std::ranges::any_of(items_, [&](const Item& other) {
+    return other.bit < item.bit && (other.bit & known_sources) == 0 && other.source.is_lateral &&
+           other.source.call->has_effect;
+  });
 }
 
 // Always takes the source with the best key next. A left join stays after all that precede it.
@@ -355,14 +363,15 @@ void FromClause::plan_joins() {
   const auto is_keyless = [&](const Item& item) {
     const SourceSet others = &item == items_.data() ? inner_sources : ~SourceSet{0};
     return items_.size() > 1 && item.builder && !item.source.is_outer &&
-           !choose_path(item, others & ~item.bit).has_key();
+           !waits_for_volatile_call(item, 0) && !choose_path(item, others & ~item.bit).has_key();
   };
   SourceSet known_sources = 0;
   for (auto next = items_.begin(); next != items_.end(); ++next) {
     auto best = next;
     AccessPath best_path = choose_path(*next, known_sources);
     for (auto item = next + 1; item != items_.end(); ++item) {
-      if (item->source.is_outer || (item->required_sources & ~known_sources) != 0) {
+      if (item->source.is_outer || (item->required_sources & ~known_sources) != 0 ||
+          waits_for_volatile_call(*item, known_sources)) {
         continue;
       }
       if (AccessPath path = choose_path(*item, known_sources); path.rank > best_path.rank) {

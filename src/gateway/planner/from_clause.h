@@ -78,6 +78,7 @@ class FromClause {
   [[nodiscard]] AccessPath choose_path(const Item& item, SourceSet known_sources) const;
   // `item` is a function that must run only for the rows that the other sources let pass.
   [[nodiscard]] int rank_volatile_call(const Item& item, SourceSet known_sources) const;
+  [[nodiscard]] bool waits_for_volatile_call(const Item& item, SourceSet known_sources) const;
   void assign_conjuncts(Item& item, SourceSet known_sources, bool is_last);
   static void add_read_by_key(Item& item);
 

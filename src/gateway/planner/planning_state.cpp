@@ -69,6 +69,10 @@ void PlanningState::plan_queries(const ParseNode& statement, std::uint32_t row_l
   }
   clear_unused_queries();
   analyze_effects(plan, reference_counts, schema);
+  for (Query& planned : plan.queries) {
+    planned.hides_written_rows = planned.writes_each_row && plan.has_subqueries &&
+                                 std::ranges::count(dependencies_, planned.write->target.table) > 0;
+  }
   if (allows_range_writes()) {
     plan.add_fallback(AccessPolicy::kRangeWrite);
   }

@@ -31,7 +31,7 @@ ExpressionPointer substitute_columns(const ExpressionPointer& value, std::size_t
 
 bool has_independent_rows(const OutputPlan& output) {
   return !output.limit && !output.offset && !output.is_distinct && output.distinct_keys.empty() &&
-         output.sort_stages.empty() && !output.postpones_last_source;
+         output.windows.empty() && output.sort_stages.empty() && !output.postpones_last_source;
 }
 
 void push_into_branch(const ExpressionPointer& condition, std::size_t offset,

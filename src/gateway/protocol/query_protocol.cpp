@@ -258,10 +258,13 @@ void QueryProtocol::handle_execute(WireReader reader) {
 
 bool QueryProtocol::has_effects_for_each_row(const SqlStatement& statement) {
   const Plan* plan = statement.plan.get();
-  return plan != nullptr && is_plannable(statement.node) && !plan->is_sole_call &&
-         !plan->get_main_query().write && !plan->get_main_query().sources.empty() &&
-         (plan->get_main_query().lock_wait == LockWait::kSkip ||
-          (plan->calls_routines && session_.can_write(statement)));
+  if (plan == nullptr || !is_plannable(statement.node) || plan->is_sole_call ||
+      !plan->calls_routines || plan->has_write()) {
+    return false;
+  }
+  const Query& query = plan->get_main_query();
+  return !query.sources.empty() && !query.output.combines_rows() && !query.output.is_distinct &&
+         session_.can_write(statement);
 }
 
 std::uint64_t QueryProtocol::get_row_limit() const {
@@ -271,9 +274,8 @@ std::uint64_t QueryProtocol::get_row_limit() const {
 
 void QueryProtocol::fetch_rows(Portal& portal, std::uint64_t row_limit, bool is_unnamed) {
   if (portal.is_truncated) {
-    throw_unsupported(
-        "continuing the unnamed portal of a query that writes or has SKIP LOCKED after a Sync",
-        "Name the portal, or send Flush instead of Sync.");
+    throw_unsupported("continuing the unnamed portal of a query whose function writes after a Sync",
+                      "Name the portal, or send Flush instead of Sync.");
   }
   portal.row_quota = row_limit;
   if (!portal.has_started) {
