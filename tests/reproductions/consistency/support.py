@@ -37,6 +37,34 @@ def run_client(cluster, source_name, *arguments, input_words=()):
     return run_program(command, input=" ".join(input_words), timeout=60).stdout.split()
 
 
+def send_debits_during_split(cluster, node_id, transaction_ids=()):
+    """Cut `node_id` and a client off, let that client send its debits, and heal. Return the IDs,
+    whose outcomes are unknown.
+    """
+    sender = start_program([
+        *cluster.network.get_command_prefix("client_a"),
+        get_client_path("debit.cpp"), cluster.config_path, "send", *transaction_ids],
+                           cluster.directory / "sender.log", stdout=subprocess.PIPE)
+    cluster.cleanup.callback(kill_program, sender)
+    require(sender.stdout.readline() == "ready\n", "the sender did not connect")
+    cluster.network.split([node_id, "client_a"],
+                          [other for other in cluster.process_ids if other != node_id])
+    sender.send_signal(signal.SIGUSR1)
+    words = sender.communicate(timeout=30)[0].split()
+    require("outcome_unknown" in words,
+            f"the debits returned {set(words[1::2])}; expected outcome_unknown")
+    cluster.network.heal()
+    cluster.wait_until_healthy()
+    return words[::2]
+
+
+def query_debit_outcomes(cluster, transaction_ids):
+    """Return (outcome, code of its result, returned balance or -1, stored balance) for each ID."""
+    words = run_client(cluster, "debit.cpp", "outcomes", input_words=transaction_ids)
+    return [(words[index], words[index + 1], int(words[index + 2]), int(words[index + 3]))
+            for index in range(0, len(words), 4)]
+
+
 def create_item_table(cluster):
     cluster.run_command("table", "create", "item", "--column", "id:int64", "--column", "note:text",
                         "--primary-key", "id")
