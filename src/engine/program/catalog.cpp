@@ -265,13 +265,19 @@ Result<Catalog> Catalog::replay_logged_change(ByteView logged_change) const {
     // Release 0.3.0 logged no generation.
     const std::uint32_t generation =
         decoder.get_remainder().empty() ? 0 : decoder.read<std::uint32_t>();
-    const auto dependents = decoder.get_remainder().empty()
-                                ? std::vector<CatalogChange>()
-                                : decoder.read<std::vector<CatalogChange>>();
+    const bool is_version_6 = !decoder.get_remainder().empty();
+    const auto dependents =
+        is_version_6 ? decoder.read<std::vector<CatalogChange>>() : std::vector<CatalogChange>();
     if (!decoder.is_complete()) {
       return Status(ErrorCode::kCorruption, "the logged schema change is malformed");
     }
     TESSDB_ASSIGN_OR_RETURN(built, replay_change(change, generation, dependents));
+    if (is_version_6) {
+      TableMap tables = built.get_tables();
+      TESSDB_RETURN_IF_ERROR(continue_row_versions(change, get_tables(), tables));
+      built.tables_ = std::make_shared<const TableMap>(std::move(tables));
+      built.update_derived_fields();
+    }
     return std::make_shared<const Catalog>(std::move(built));
   };
   thread_local WeakCache<Catalog> catalogs;
@@ -303,9 +309,9 @@ void Catalog::update_derived_fields() {
 }
 
 std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation,
-                                 const std::vector<CatalogChange>& dependents) {
+                                 const std::optional<std::vector<CatalogChange>>& dependents) {
   return encode_to_string(TrailingBytes{encoded_change}, generation) +
-         (dependents.empty() ? "" : encode_to_string(dependents));
+         (dependents ? encode_to_string(*dependents) : "");
 }
 
 SchemaVersion peek_catalog_version(ByteView encoded) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,9 +36,10 @@ using StoredCatalog = BasicStoredCatalog<std::pair<TableIds, TableSchema>>;
 inline constexpr std::uint32_t kCatalogRecoveryMargin = 4096;
 
 // Returns the form of an encoded CatalogChange in the log, if it is made in `generation`.
-// `dependents` require protocol version 6.
+// `dependents` require protocol version 6. With them, even if they are empty, row versions continue
+// across a truncation.
 std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation,
-                                 const std::vector<CatalogChange>& dependents = {});
+                                 const std::optional<std::vector<CatalogChange>>& dependents = {});
 
 // Returns the version of an encoded Catalog, without decoding its tables.
 SchemaVersion peek_catalog_version(ByteView encoded);

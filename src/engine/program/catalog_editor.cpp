@@ -266,6 +266,30 @@ Status edit_tables(const CatalogChange& change, Catalog::TableMap& tables, Table
   return std::visit(CatalogEditor(tables, next_table_id, is_of_earlier_release), change);
 }
 
+// The rows of another replacement than a staged table can have the log positions of replaced ones.
+Status continue_row_versions(const CatalogChange& change, const Catalog::TableMap& previous,
+                             Catalog::TableMap& tables) {
+  std::vector<std::string> names;
+  if (const auto* truncation = std::get_if<TruncateTable>(&change)) {
+    names.push_back(truncation->table);
+  } else if (const auto* list = std::get_if<ReplaceTables>(&change)) {
+    for (const TableReplacement& replacement : list->replacements) {
+      if (is_staged_table_name(replacement.source)) {
+        names.push_back(replacement.table);
+      }
+    }
+  }
+  for (const std::string& name : names) {
+    if (const auto entry = tables.find(name); entry != tables.end()) {
+      TableIds ids = entry->second->list_ids();
+      ids.origin = {previous.at(name)->get_original_id()};
+      TESSDB_ASSIGN_OR_RETURN(table, intern_table(std::move(ids), entry->second->schema));
+      entry->second = table;
+    }
+  }
+  return {};
+}
+
 Status edit_sql_objects(const ChangeSqlObjects& change, std::vector<SqlObject>& objects) {
   std::map<std::string, std::string> definitions;
   for (SqlObject& object : objects) {

@@ -13,10 +13,12 @@ using RowVersion = std::uint64_t;
 
 // Returns the version that a program sees. Each cluster, table and partition key has its own
 // offset, so the log position of another cluster or partition, or of a table that was replaced,
-// gives another result.
-inline std::uint64_t compute_visible_version(ClusterId cluster, TableId table,
+// gives another result. A truncation keeps the offset of written versions, but resets those of
+// absent rows to 0, which must not repeat.
+inline std::uint64_t compute_visible_version(ClusterId cluster, const Table& table,
                                              std::uint64_t key_hash, RowVersion version) {
-  const std::array<std::uint64_t, 3> fields = {cluster.value, table.value, key_hash};
+  const TableId id = version != 0 ? table.get_original_id() : table.id;
+  const std::array<std::uint64_t, 3> fields = {cluster.value, id.value, key_hash};
   return version +
          (hash_partition_key({reinterpret_cast<const char*>(fields.data()), sizeof(fields)}) >> 2);
 }

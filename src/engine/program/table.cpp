@@ -271,7 +271,7 @@ const Index* Table::find_index(TableId index_id) const {
 }
 
 TableIds Table::list_ids() const {
-  TableIds ids{.table = id, .has_trimmed_chars = has_trimmed_chars};
+  TableIds ids{.table = id, .has_trimmed_chars = has_trimmed_chars, .origin = {origin}};
   if (sequences != nullptr) {
     ids.sequences = sequences->id;
     ids.sequence_hash_seed = sequences->hash_seed;
@@ -343,6 +343,7 @@ Result<std::shared_ptr<const Table>> build_table(TableIds ids, TableSchema schem
   ids.indexes.resize(schema.indexes.size());
   auto table = std::make_shared<Table>();
   table->id = ids.table;
+  table->origin = ids.origin.id;
   table->has_trimmed_chars = ids.has_trimmed_chars;
   table->schema = std::move(schema);
   TESSDB_RETURN_IF_ERROR(build_layout(*table));

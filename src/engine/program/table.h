@@ -12,6 +12,7 @@
 #include "engine/program/compiled_expression.h"
 #include "engine/program/key_encoding.h"
 #include "engine/program/row_format.h"
+#include "protocol/codec.h"
 #include "tessdb/limits.h"
 #include "tessdb/schema.h"
 
@@ -38,6 +39,21 @@ struct Index {
   bool is_ready = true;
 };
 
+// As the last field, 0 takes no space, so that all releases encode such a struct alike.
+struct TrailingTableId {
+  TableId id;
+};
+
+template <>
+struct Codec<TrailingTableId> {
+  static void write(Buffer& output, TrailingTableId field) {
+    if (field.id != TableId()) {
+      encode(output, field.id);
+    }
+  }
+  static void read(Decoder& input, TrailingTableId& field) { input.read_into(field.id); }
+};
+
 // The IDs of a table and of its parts, all from one counter.
 struct TableIds {
   static constexpr bool kIsExtensible = true;
@@ -47,6 +63,7 @@ struct TableIds {
   TableId sequences;                     // 0 if no column has a sequence.
   std::uint64_t sequence_hash_seed = 0;  // The Table::hash_seed of `sequences`.
   bool has_trimmed_chars = false;        // As in Table.
+  TrailingTableId origin{};              // As in Table.
 };
 
 // The hidden table of a table's sequences has a row for each one that was used.
@@ -78,10 +95,13 @@ struct Table {
   // Returns null if the table has no such index.
   [[nodiscard]] const Index* find_index(TableId index_id) const;
   [[nodiscard]] TableIds list_ids() const;
+  [[nodiscard]] TableId get_original_id() const { return origin != TableId() ? origin : id; }
   // Returns true if a char value may have the trailing spaces that release 0.1.0 stored.
   [[nodiscard]] bool needs_char_migration() const;
 
   TableId id;
+  // The ID before the truncations since which row versions have kept rising, or else 0.
+  TableId origin;
   TableSchema schema;  // For a hidden table, schema.name is "TABLE.UNIQUE_KEY".
   std::map<std::string, std::uint16_t, std::less<>> column_indexes;  // By name.
   RowLayout layout;

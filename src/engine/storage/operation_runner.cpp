@@ -231,7 +231,7 @@ class OperationRunner {
     if (!source) {
       return false;
     }
-    set_version(index.id, key_hash, source->get_version());
+    set_version(index, key_hash, source->get_version());
     const Row* entry = source->get_row();
     if (entry == nullptr) {
       row = {&table_};
@@ -279,13 +279,13 @@ class OperationRunner {
       if (count_examined_row(state_) && (is_fetched || count_stored_row(state_)) &&
           row.get_image().is_present()) {
         // A row that was absent at the start of the transaction had the version of its prefix.
-        set_version(table_.id, opened_key_hash_,
+        set_version(table_, opened_key_hash_,
                     row.stored != nullptr ? row.stored->version : page.get_version());
         process_row(row);
       }
       return needs_more_rows = !evaluator_.has_failed() && result_.row_count < row_limit;
     });
-    set_version(table_.id, opened_key_hash_, page.get_version());
+    set_version(table_, opened_key_hash_, page.get_version());
     return needs_more_rows;
   }
 
@@ -380,11 +380,11 @@ class OperationRunner {
         open_rows(*store_.find_table(table_.id),
                   {table_.id, is_prefix, operation_.reads_version, columns, key_hash, 0, key},
                   operation_.is_write(), range, state_, output_, operation_.moved_indexes);
-    set_version(table_.id, key_hash, source ? source->get_version() : 0);
+    set_version(table_, key_hash, source ? source->get_version() : 0);
     return source;
   }
 
-  void set_version(TableId table, std::uint64_t key_hash, RowVersion version) {
+  void set_version(const Table& table, std::uint64_t key_hash, RowVersion version) {
     if (operation_.reads_version) [[unlikely]] {
       inputs_.row_version =
           compute_visible_version(store_.get_cluster_id(), table, key_hash, version);

@@ -248,7 +248,7 @@ class TableScanImpl final : public TableScan {
     EvaluationInputs& inputs = evaluator_.get_inputs();
     inputs.row = inputs.new_row = {&table.get_table().layout, body.data()};
     if (operation_.reads_version) {
-      inputs.row_version = compute_visible_version(store_.get_cluster_id(), table.get_id(),
+      inputs.row_version = compute_visible_version(store_.get_cluster_id(), table.get_table(),
                                                    table.get_table().hash_key(key), version);
     }
     if (evaluator_.check_conditions(operation_)) {

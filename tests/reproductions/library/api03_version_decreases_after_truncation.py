@@ -4,7 +4,6 @@ beside TX6).
 100 rows are written, the table is truncated, and the same keys are written again. Control: the rows
 are erased.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.library.support import run_client

@@ -134,7 +134,8 @@ bool SchemaChange::validate_change() {
     validation_status_ = check_exclusive_names(creation->exclusive_names, catalog);
   }
   required_durable_epoch_ = next.is_ok() && catalog.must_be_durable_before(*next) ? epoch : Epoch();
-  logged_change_ = encode_logged_change(encode_to_string(change), epoch.generation, dependents);
+  logged_change_ = encode_logged_change(encode_to_string(change), epoch.generation,
+                                        is_version_6 ? std::optional(dependents) : std::nullopt);
   return true;
 }
 
