@@ -128,3 +128,14 @@ CREATE TABLE line (id int PRIMARY KEY, quota quota DEFAULT 70)""")
     routines.compare_calls("INSERT INTO line VALUES (1)")
     routines.compare_statements("ALTER TABLE line ALTER quota DROP DEFAULT")
     routines.compare_calls("INSERT INTO line VALUES (2)")
+
+
+def test_whole_row_of_a_view_has_later_columns(routines):
+    routines.define("""
+CREATE TABLE item (id int PRIMARY KEY)
+INSERT INTO item VALUES (1)
+CREATE FUNCTION copy_item(item) RETURNS item RETURN $1
+CREATE VIEW documents AS SELECT to_json(i)::text AS document, i.*, ROW((i).*)::text FROM item i
+CREATE VIEW copies AS SELECT (copy_item(i)).* FROM item i""")
+    routines.compare_statements("ALTER TABLE item ADD COLUMN size int DEFAULT 3",
+                                "SELECT * FROM documents", "SELECT * FROM copies")

@@ -49,6 +49,8 @@ class ExpressionTranslator : public TypeRules {
   // Returns the values that `*`, `ALIAS.*`, `RECORD.*` or `(RECORD).*` stands for, or std::nullopt
   // for any other node.
   std::optional<NamedValues> expand_star(const ParseNode& node);
+  // Like list_fields, but within a view it hides those that a table has got later.
+  [[nodiscard]] NamedValues list_named_fields(const ExpressionPointer& record) const;
   // `node` is a FuncCall. Returns a SqlFunction::kCall for a routine or a built-in function that
   // returns a set, and otherwise null.
   ExpressionPointer translate_row_function(const ParseNode& node);

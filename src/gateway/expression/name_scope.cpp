@@ -11,7 +11,8 @@ void NameScope::add_relation(std::string alias, NamedValues columns) {
                      alias);
     }
   }
-  unqualified_columns_.insert(unqualified_columns_.end(), columns.begin(), columns.end());
+  std::ranges::remove_copy_if(columns, std::back_inserter(unqualified_columns_),
+                              &NamedValue::is_hidden);
   relations_.emplace_back(std::move(alias), std::move(columns));
 }
 

@@ -5,6 +5,14 @@
 namespace tessdb::gateway {
 
 struct NamedValue {
+  // A hidden column is only a part of its whole row. No identifier has the prefix of its name.
+  static constexpr char kHiddenPrefix = '\0';
+
+  [[nodiscard]] bool is_hidden() const { return name.starts_with(kHiddenPrefix); }
+  void set_hidden(bool hides) {
+    name.replace(0, is_hidden() ? 1 : 0, hides ? 1 : 0, kHiddenPrefix);
+  }
+
   std::string name;
   ExpressionPointer value;
 };

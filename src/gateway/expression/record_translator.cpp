@@ -81,11 +81,14 @@ ExpressionPointer ExpressionTranslator::resolve_name(const std::vector<std::stri
   if (names.size() > 2) {
     throw_unsupported("a column name with a schema");
   }
-  const std::optional<NamedValues> relation = scope_.find_relation(names[0]);
+  std::optional<NamedValues> relation = scope_.find_relation(names[0]);
   if (relation && names.size() == 1) {
     // A missing row of a left join would be null, not a record of nulls.
     if (scope_.has_outer_join()) {
       throw_unsupported("a whole row in a query with LEFT JOIN");
+    }
+    for (NamedValue& field : *relation) {
+      field.set_hidden(false);
     }
     return make_record(*relation);
   }
@@ -138,12 +141,17 @@ std::optional<NamedValues> ExpressionTranslator::expand_star(const ParseNode& no
   if (is_name && parts.size() == 1) {
     return scope_.list_columns();
   }
-  if (is_name && parts.size() == 2) {
-    const std::string alias(parts[0].get_text("sval"));
+  // `(ALIAS).*` is the same as `ALIAS.*`, unless a column or a variable has that name.
+  const std::vector<std::string> names = (is_name ? node : node["arg"]).get_names("fields");
+  if (is_name ? parts.size() == 2
+              : parts.size() == 1 && names.size() == 1 && !scope_.find_column(names) &&
+                    !find_variable(names)) {
+    const std::string& alias = names[0];
     if (std::optional<NamedValues> columns = scope_.find_relation(alias)) {
+      std::erase_if(*columns, std::mem_fn(&NamedValue::is_hidden));
       return columns;
     }
-    if (!find_variable({alias})) {
+    if (is_name && !find_variable({alias})) {
       throw SqlError(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"",
                      alias);
     }
@@ -152,7 +160,17 @@ std::optional<NamedValues> ExpressionTranslator::expand_star(const ParseNode& no
       is_name ? translate_column(node)
               : apply_indirections(node["arg"], std::span(parts).first(parts.size() - 1));
   check_record_type(record);
-  return list_fields(record);
+  NamedValues fields = list_named_fields(record);
+  std::erase_if(fields, std::mem_fn(&NamedValue::is_hidden));
+  return fields;
+}
+
+NamedValues ExpressionTranslator::list_named_fields(const ExpressionPointer& record) const {
+  NamedValues fields = list_fields(record);
+  if (const std::string& name = record->type.row_type->name; name != "record") {
+    context_.hide_later_columns(name, fields);
+  }
+  return fields;
 }
 
 ExpressionPointer ExpressionTranslator::translate_indirection(const ParseNode& node) {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "gateway/expression/name_scope.h"
 #include "gateway/expression/sql_expression.h"
 #include "gateway/expression/variable_names.h"
 #include "gateway/parser/parse_tree.h"
@@ -26,12 +27,13 @@ struct TranslationContext {
       definition->used_objects.insert(std::move(name));
     }
   }
-  // Within a view, removes the `columns` that `relation` has got since the view was created.
-  template <typename Column>
-  void hide_later_columns(const std::string& relation, std::vector<Column>& columns) const {
+  // Within a view, hides the `columns` that `relation` has got since the view was created.
+  void hide_later_columns(const std::string& relation, NamedValues& columns) const {
     if (column_counts != nullptr) {
       const std::size_t count = column_counts->try_emplace(relation, columns.size()).first->second;
-      columns.resize(std::min(columns.size(), count));
+      for (std::size_t index = count; index < columns.size(); ++index) {
+        columns[index].set_hidden(true);
+      }
     }
   }
 
