@@ -6,6 +6,7 @@
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
 #include "client/grant_editor.h"
+#include "client/site_addresses.h"
 #include "common/errors.h"
 #include "config/config_file.h"
 #include "gateway/catalog/routine.h"
@@ -295,10 +296,15 @@ Status remove_table_grants(const std::string& config_path, const std::string& ta
                            Duration timeout) {
   TESSDB_ASSIGN_OR_RETURN(config, load_config(config_path));
   TESSDB_ASSIGN_OR_RETURN(client, AdminClient::create(config));
-  return retry_while_unavailable(timeout, [&, &admin = *client] {
+  TESSDB_ASSIGN_OR_RETURN(other_site, parse_site_addresses(config.network.other_site_addresses));
+  return retry_while_unavailable(timeout, [&, &admin = *client, &addresses = other_site] {
     const Result<std::string> warning =
         attempt_grant_edit(admin, make_grant_removal(list_table_grants(table)), timeout);
     print_user_warning(warning.is_ok() ? *warning : "");
+    // The library, which has dropped the table, also follows a promotion.
+    if (warning.get_code() == ErrorCode::kUnavailable && !addresses.empty()) {
+      admin.switch_to_serving_site(addresses, 1s);
+    }
     return is_transient_edit_error(warning.get_code())
                ? Status(ErrorCode::kUnavailable, warning.get_status().get_message())
                : warning.get_status();
