@@ -1,4 +1,4 @@
-# RES91: a schema change starves while workers throttle writes (open, no test)
+# RES91: a schema change starves while workers throttle writes (open)
 
 - **Found by:** `tessdb_sim --seed 4500014052` on 2f0f4773, one of about 26,500 seeds: `the cluster did not become healthy`.
 - **Symptom:** the checkpoints (21 KB/s in this seed) limit the writes of every group. The consumer's publication of a staged table fails, and then
@@ -10,3 +10,4 @@
 - **Workaround:** reduce the write load, or raise `durability.checkpoint_log_bytes`, as the error says.
 - **Failed attempt:** an initial age of 500 ms. The seed still fails with 18 refused drops, probably because older writes hold the turn.
 - **Proposed fix:** add the age to `SchemaChangeRequest`. That changes the client protocol, which was already final for 0.5.0.
+- **Test:** `tests/reproductions/overload/res91_throttled_writes_starve_schema_changes.py`, which is expected to fail.
