@@ -9,6 +9,7 @@
 #include "common/user_text.h"
 #include "engine/program/hidden_tables.h"
 #include "gateway/catalog/column_annotations.h"
+#include "gateway/catalog/sequence_mapping.h"
 #include "gateway/catalog/table_additions.h"
 #include "gateway/catalog/triggers.h"
 #include "transfer/saved_objects.h"
@@ -35,6 +36,7 @@ class RestoreSelector {
       manifest_.id = hash_partition_key(encode_to_string(manifest_.id, requested_names)) | 1;
     }
     TESSDB_RETURN_IF_ERROR(choose_names(requested_names));
+    list_known_types();
     select_tables();
     saved_objects_ =
         select_saved_objects(manifest_.tables, manifest_.sql_objects, requested_names.empty());
@@ -45,6 +47,7 @@ class RestoreSelector {
       adapt_table(table);
     }
     std::ranges::sort(manifest_.sql_objects, {}, &SqlObject::name);
+    report_missing_sequences();
     return std::move(selection_);
   }
 
@@ -91,6 +94,76 @@ class RestoreSelector {
     return table != target_.tables.end() && table->restore_id == 0 && is_sequence_table(*table);
   }
 
+  // A backup of selected tables has no type objects, but its columns name their enums.
+  void list_known_types() {
+    for (const SqlObject& object : manifest_.sql_objects) {
+      known_object_names_.insert(object.name);
+    }
+    for (const TableSchema& table : manifest_.tables) {
+      for (const ColumnSchema& column : table.columns) {
+        if (const gateway::SqlType type = gateway::get_sql_type(column); type.enum_type) {
+          known_object_names_.insert(gateway::get_type_object_name(type.enum_type->name));
+        }
+      }
+    }
+  }
+
+  // Every write would fail without them. A check that the nodes enforce needs no type.
+  bool has_used_types(const TableAddition& addition, TableSchema& table) {
+    if (addition.kind == TableAddition::Kind::kCheck &&
+        std::ranges::count(table.checks, addition.name, &CheckSchema::name) > 0) {
+      return true;
+    }
+    for (const std::vector<std::string>& names : gateway::list_cast_targets(addition.text)) {
+      const std::string type = gateway::get_type_object_name(names.back());
+      const bool is_user_type =
+          names.size() > 1 ? names[0] == "public" : known_object_names_.contains(type);
+      if (!is_user_type || has_object(type)) {
+        continue;
+      }
+      report_omission(table.name,
+                      (addition.is_default() ? "the default of column " : "the constraint ") +
+                          quote_excerpt(addition.name),
+                      fmt::format("{} does not exist", quote_excerpt(type)));
+      if (addition.kind == TableAddition::Kind::kPartialKey) {
+        std::erase_if(table.indexes,
+                      [&](const IndexSchema& index) { return index.name == addition.name; });
+      }
+      return false;
+    }
+    return true;
+  }
+
+  // Such a default stays, because only the inserts that use it fail.
+  void report_missing_sequences() {
+    std::optional<gateway::SchemaCache> schema;
+    for (const SqlObject& object : manifest_.sql_objects) {
+      const std::optional<TableAddition> addition = decode_addition(object.name, object.definition);
+      if (!addition || !addition->is_default()) {
+        continue;
+      }
+      for (const std::string& sequence : gateway::list_used_sequences(addition->text)) {
+        if (!schema) {
+          SchemaSnapshot snapshot{.tables = target_.tables};
+          std::ranges::copy(manifest_.tables, std::back_inserter(snapshot.tables));
+          snapshot.sequence_ids.resize(snapshot.tables.size());
+          schema.emplace().update_tables(snapshot);
+        }
+        if (!schema->get_tables().contains(sequence) &&
+            !gateway::find_named_sequence(sequence, *schema)) {
+          selection_.omissions.push_back(fmt::format(
+              "{}: the default of column {} fails until you restore or create the sequence {}",
+              addition->table, quote_excerpt(addition->name), quote_excerpt(sequence)));
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_object(const std::string& name) const {
+    return find_sql_object(saved_objects_, name) != nullptr ||
+           find_sql_object(target_.sql_objects, name) != nullptr;
+  }
+
   void select_tables() {
     for (std::ptrdiff_t index = 0; index < std::ssize(manifest_.tables);) {
       if (new_names_.contains(manifest_.tables[index].name)) {
@@ -124,7 +197,7 @@ class RestoreSelector {
     }
     for (const SqlObject& object : objects) {
       if (std::optional<TableAddition> addition = decode_addition(object.name, object.definition)) {
-        if (adapt_addition(*addition, name, index_names)) {
+        if (adapt_addition(*addition, name, index_names) && has_used_types(*addition, table)) {
           manifest_.sql_objects.push_back(
               {get_addition_name(*addition), encode_addition(*addition)});
         }
@@ -233,8 +306,7 @@ class RestoreSelector {
       return false;
     }
     const std::string function = gateway::get_trigger_routine_name(trigger.definition);
-    if (find_sql_object(saved_objects_, function) == nullptr &&
-        find_sql_object(target_.sql_objects, function) == nullptr) {
+    if (!has_object(function)) {
       report_omission(table, part, fmt::format("{} does not exist", quote_excerpt(function)));
       return false;
     }
@@ -255,6 +327,7 @@ class RestoreSelector {
   NameMap new_names_;                         // Of all restored tables.
   std::set<std::string> advanced_sequences_;  // They exist, and must pass the values of the backup.
   std::vector<SqlObject> saved_objects_;
+  std::set<std::string> known_object_names_;  // Of the cluster from which the backup was taken.
   RestoreSelection selection_;
 };
 

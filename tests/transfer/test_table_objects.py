@@ -156,3 +156,21 @@ def test_import_keeps_an_added_check(source, sql, tmp_path):
     sql.run_psql("ALTER TABLE line ADD CHECK (credit >= 0) NOT VALID")
     source.run_command("restore", *save_tables(source, tmp_path / "later", "full"), "--tables",
                        "line=later")
+
+
+@pytest.mark.parametrize("kind", ["full", "selected"])
+def test_missing_type_and_sequence_are_reported(source, sql, tmp_path, kind):
+    sql.run_psql("CREATE TYPE level AS ENUM ('low', 'high')", "CREATE SEQUENCE numbers",
+                 "DROP TABLE line, plan", "CREATE TABLE line (id int)",
+                 "CREATE TABLE plan (id int, level level, n bigint)",
+                 "ALTER TABLE plan ADD CONSTRAINT typed CHECK (level <> CAST('high' AS level)) "
+                 "NOT VALID",
+                 "ALTER TABLE plan ADD CONSTRAINT small CHECK (id::double precision < 9) NOT VALID",
+                 "ALTER TABLE plan ALTER n SET DEFAULT nextval('public.numbers'::regclass)")
+    saved = save_tables(source, tmp_path / "saved", kind)
+    assert "typed" not in source.run_command("restore", *saved, "--tables", "plan=copy").stderr
+    sql.run_psql("DROP TABLE line, plan, copy", "DROP TYPE level", "DROP SEQUENCE numbers")
+    messages = source.run_command("restore", *saved, "--tables", "plan").stderr
+    assert "typed" in messages and "numbers" in messages and "small" not in messages
+    sql.run_psql("CREATE SEQUENCE numbers", "INSERT INTO plan (id) VALUES (2)")
+    assert sql.run_psql("INSERT INTO plan (id) VALUES (9)", check=False) == ""

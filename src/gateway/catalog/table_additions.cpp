@@ -8,6 +8,7 @@
 #include "gateway/catalog/column_annotations.h"
 #include "gateway/catalog/foreign_keys.h"
 #include "gateway/catalog/routine.h"
+#include "gateway/catalog/sequence_mapping.h"
 #include "gateway/catalog/table_definition.h"
 #include "gateway/routine/token_reader.h"
 #include "security/crypto.h"
@@ -38,18 +39,6 @@ SqlObjectChange make_object_change(const SchemaCache& schema, const std::string&
   return {name, get_definition(schema, name), std::move(definition)};
 }
 
-bool calls_nextval(const std::string& text, std::string_view sequence) {
-  for (TokenReader reader(text); !reader.is_at_end();) {
-    if (!reader.consume_token("nextval")) {
-      reader.read_token();
-    } else if (reader.consume_token("(") && reader.is_at_string() &&
-               TokenReader(reader.read_string()).read_qualified_name().back() == sequence) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // Returns the name of a table with a default that uses `sequence`, or null.
 const std::string* find_sequence_user(std::string_view sequence,
                                       const std::set<std::string>& ignored_names,
@@ -57,7 +46,7 @@ const std::string* find_sequence_user(std::string_view sequence,
   for (const auto& [name, table] : schema.get_tables()) {
     if (!ignored_names.contains(table->get_real_name()) &&
         std::ranges::any_of(table->columns, [&](const SqlColumn& column) {
-          return calls_nextval(column.default_text, sequence);
+          return list_used_sequences(column.default_text).contains(std::string(sequence));
         })) {
       return &name;
     }
@@ -227,6 +216,36 @@ void reject_used_identities(const std::set<std::string>& dropped_names, const Sc
       }
     }
   }
+}
+
+std::set<std::string> list_used_sequences(const std::string& text) {
+  std::set<std::string> names;
+  for (TokenReader reader(text); !reader.is_at_end();) {
+    if (!reader.consume_token("nextval")) {
+      reader.read_token();
+    } else if (reader.consume_token("(") && reader.is_at_string()) {
+      const auto tree = parse_embedded_sql("SELECT " + reader.read_token());
+      names.insert(read_sequence_name(tree->get_statements()[0].get_list("targetList")[0]["val"]));
+    }
+  }
+  return names;
+}
+
+std::vector<std::vector<std::string>> list_cast_targets(const std::string& text) {
+  std::vector<std::vector<std::string>> targets;
+  bool follows_cast = false;
+  for (TokenReader reader(text); !reader.is_at_end();) {
+    if (reader.is_at_name() && !reader.is_at("as")) {
+      std::vector<std::string> names = reader.read_qualified_name();
+      if (std::exchange(follows_cast, false) || reader.is_at_string()) {
+        targets.push_back(std::move(names));
+      }
+    } else {
+      follows_cast = reader.is_at_any({"::", "as"});
+      reader.read_token();
+    }
+  }
+  return targets;
 }
 
 std::string rename_qualifier(const std::string& text, std::string_view old_name,

@@ -26,6 +26,11 @@ std::vector<SqlObjectChange> list_addition_changes(const TableAddition& addition
                                                    bool validates_rows, const SchemaCache& schema);
 // Throws 2BP01 if a remaining table has a default that uses the identity of a dropped one.
 void reject_used_identities(const std::set<std::string>& dropped_names, const SchemaCache& schema);
+// Returns the names in the calls of nextval of the expression `text`.
+std::set<std::string> list_used_sequences(const std::string& text);
+// Returns the qualified names that follow a cast or precede a string constant. They include every
+// type that `text` names.
+std::vector<std::vector<std::string>> list_cast_targets(const std::string& text);
 // Returns the expression `text` with `new_name` in the column references that name `old_name`.
 std::string rename_qualifier(const std::string& text, std::string_view old_name,
                              const std::string& new_name);
