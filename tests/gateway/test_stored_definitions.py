@@ -136,6 +136,7 @@ CREATE TABLE item (id int PRIMARY KEY)
 INSERT INTO item VALUES (1)
 CREATE FUNCTION copy_item(item) RETURNS item RETURN $1
 CREATE VIEW documents AS SELECT to_json(i)::text AS document, i.*, ROW((i).*)::text FROM item i
-CREATE VIEW copies AS SELECT (copy_item(i)).* FROM item i""")
+CREATE VIEW copies AS SELECT (copy_item(i)).* FROM item i
+  UNION ALL SELECT c.* FROM item i, copy_item(i) c""")
     routines.compare_statements("ALTER TABLE item ADD COLUMN size int DEFAULT 3",
                                 "SELECT * FROM documents", "SELECT * FROM copies")

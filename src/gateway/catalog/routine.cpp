@@ -197,9 +197,12 @@ void add_routine_parameter(const ParseNode& node, const SchemaCache& schema, Rou
   if (mode == "VARIADIC") {
     throw_unsupported("a VARIADIC parameter");
   }
-  const RoutineParameter parameter{
-      std::string(node.get_text("name")), resolve_signature_type(node["argType"], schema, routine),
-      mode != "OUT" && mode != "TABLE", mode.ends_with("OUT") || mode == "TABLE", node["defexpr"]};
+  const RoutineParameter parameter{std::string(node.get_text("name")),
+                                   resolve_signature_type(node["argType"], schema, routine),
+                                   mode != "OUT" && mode != "TABLE",
+                                   mode.ends_with("OUT") || mode == "TABLE",
+                                   node["defexpr"],
+                                   static_cast<bool>(node["argType"]["pct_type"])};
   if (parameter.type.id > SqlTypeId::kInterval && !parameter.type.row_type) {
     throw_unsupported("a parameter of type " + to_string(parameter.type));
   }
@@ -303,11 +306,22 @@ bool Routine::has_output_parameters() const {
   return std::ranges::any_of(parameters, &RoutineParameter::is_output);
 }
 
-bool Routine::has_same_domains(const std::vector<SqlType>& input_types) const {
-  const auto get_domain_name = [](const SqlType& type) {
-    return type.domain ? type.domain->name : "";
-  };
-  return std::ranges::equal(list_input_types(), input_types, {}, get_domain_name, get_domain_name);
+bool Routine::has_same_domains(std::vector<RoutineParameter> others) const {
+  if (list_input_types().empty()) {
+    return true;
+  }
+  std::vector<RoutineParameter> inputs = parameters;
+  const auto is_output = [](const RoutineParameter& parameter) { return !parameter.is_input; };
+  std::erase_if(inputs, is_output);
+  std::erase_if(others, is_output);
+  return std::ranges::equal(inputs, others,
+                            [](const RoutineParameter& left, const RoutineParameter& right) {
+                              if (left.type.domain && right.type.domain) {
+                                return left.type.domain->name == right.type.domain->name;
+                              }
+                              return left.type.domain ? right.has_column_type
+                                                      : !right.type.domain || left.has_column_type;
+                            });
 }
 
 std::shared_ptr<const ParseTree> parse_stored_definition(const std::string& definition,

@@ -24,6 +24,7 @@ struct RoutineParameter {
   bool is_input = true;
   bool is_output = false;  // Also for a column of RETURNS TABLE.
   ParseNode default_value{};
+  bool has_column_type = false;  // COLUMN%TYPE. A column of release 0.5.0 does not tell its domain.
 };
 
 // A function, a procedure or a DO block, without its parsed body. Immutable.
@@ -32,7 +33,7 @@ struct Routine {
   [[nodiscard]] std::string get_object_name() const;
   [[nodiscard]] bool has_output_parameters() const;
   // The object name has only base types, so it does not tell whether this holds.
-  [[nodiscard]] bool has_same_domains(const std::vector<SqlType>& input_types) const;
+  [[nodiscard]] bool has_same_domains(std::vector<RoutineParameter> others) const;
 
   std::string name;  // Empty for DO.
   bool is_procedure = false;

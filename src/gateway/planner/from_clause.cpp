@@ -222,7 +222,7 @@ void FromClause::add_function(const ParseNode& node) {
   const std::string alias = node["alias"] ? get_alias(node) : call->row_function->name;
   NamedValues columns = add_call(call);
   if (columns[0].value->type.row_type) {
-    columns = list_fields(columns[0].value);
+    columns = translator_.list_named_fields(columns[0].value);
   } else if (column_count == 1 && (routine || !call->row_function->name.starts_with("json"))) {
     columns[0].name = alias;
     for (std::size_t index = 0; routine && index < routine->parameters.size(); ++index) {

@@ -30,7 +30,7 @@ SqlObjectChange translate_routine_creation(const std::shared_ptr<const ParseTree
   if (const auto object = schema.get_objects().find(change.name);
       object != schema.get_objects().end()) {
     const RoutinePointer existing = find_stored_routine(object->second, schema);
-    if (existing && !existing->has_same_domains(routine->list_input_types())) {
+    if (existing && !existing->has_same_domains(routine->parameters)) {
       throw_unsupported(
           fmt::format("an overload of {} that differs only in a domain", change.name));
     }
@@ -137,17 +137,20 @@ std::string resolve_dropped_routine(const ParseNode& object, const SchemaCache& 
     return candidates.empty() ? "function " + name : candidates[0];
   }
   std::vector<SqlType> types;
+  std::vector<RoutineParameter> parameters;
   std::vector<SqlTablePointer> tables;
   for (const ParseNode& type_name : object.get_list("objargs")) {
     types.push_back(resolve_declared_type(type_name, schema, tables));
+    parameters.push_back(
+        {.type = types.back(), .has_column_type = static_cast<bool>(type_name["pct_type"])});
   }
   const std::string object_name = get_routine_object_name(name, types);
   const auto existing = schema.get_objects().find(object_name);
   const RoutinePointer routine = existing == schema.get_objects().end()
                                      ? nullptr
                                      : find_stored_routine(existing->second, schema);
-  return routine && !routine->has_same_domains(types) ? object_name + " with these domains"
-                                                      : object_name;
+  return routine && !routine->has_same_domains(parameters) ? object_name + " with these domains"
+                                                           : object_name;
 }
 
 // Returns the names of the objects.

@@ -99,6 +99,33 @@ bool SqlSession::remove_orphaned_objects(const CatalogChange& change) {
   return true;
 }
 
+// Below protocol version 6, the cluster ignores the object changes of DROP ... CASCADE.
+void SqlSession::remove_remaining_dependents(const Definition& definition) {
+  const CatalogChange& change = definition.change.value();
+  const auto* drop = std::get_if<DropTable>(&change);
+  const auto* drops = std::get_if<ReplaceTables>(&change);
+  if (definition.options.object_changes.empty() ||
+      (drop == nullptr && (drops == nullptr || drops->replacements.empty()))) {
+    return;
+  }
+  cluster_.refresh_schema(task_);
+  // If the table exists again, the objects may be new ones.
+  if (cluster_.schema.get_tables().contains(drop != nullptr ? drop->table
+                                                            : drops->replacements[0].table)) {
+    return;
+  }
+  ChangeSqlObjects removal{definition.options.object_changes};
+  std::erase_if(removal.changes, [&](const SqlObjectChange& object) {
+    const auto stored = cluster_.schema.get_objects().find(object.name);
+    return stored == cluster_.schema.get_objects().end() ||
+           stored->second != object.expected_definition;
+  });
+  if (!removal.changes.empty()) {
+    record_commit(
+        change_schema(removal, cluster_, task_, settings_.is_enabled(Setting::kWaitForDurability)));
+  }
+}
+
 std::string SqlSession::execute_definition(const Invocation& invocation) {
   for (std::uint32_t attempt = 0;; ++attempt) {
     try {
@@ -181,6 +208,7 @@ std::optional<std::string> SqlSession::try_definition(const Invocation& invocati
       if (definition.addition) {
         apply_addition(invocation, definition);
       }
+      remove_remaining_dependents(definition);
       if (!definition.warning.empty()) {
         send_notice(invocation, true, SqlError("01000", "{}", definition.warning));
       }

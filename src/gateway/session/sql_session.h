@@ -194,6 +194,7 @@ class SqlSession final : public SessionContext {
   // definition_statements.cpp
   // Returns true if it has removed objects that the result of `change` could inherit.
   bool remove_orphaned_objects(const CatalogChange& change);
+  void remove_remaining_dependents(const Definition& definition);
   std::string execute_definition(const Invocation& invocation);
   // Returns the command tag, or std::nullopt if a concurrent schema change requires another
   // attempt.
