@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "engine/program/staged_table_name.h"
 #include "engine/program/text_operators.h"
 #include "tessdb/expression.h"
 
@@ -53,6 +54,23 @@ std::string_view get_sqlstate(const Status& status) {
   return sqlstate::kInternalError;
 }
 
+// A program can tell the checks of a table apart only by PostgreSQL's message.
+std::string translate_message(const Status& status) {
+  constexpr std::string_view kTablePrefix = " on '";
+  constexpr std::string_view kCheckPrefix = "': the row violates check '";
+  const std::string_view message = status.get_message();
+  const std::size_t table_position = message.find(kTablePrefix);
+  const std::size_t check_position = message.find(kCheckPrefix, table_position);
+  if (status.get_code() != ErrorCode::kCheckViolation || check_position == std::string_view::npos) {
+    return std::string(message);
+  }
+  const std::string_view table =
+      message.substr(0, check_position).substr(table_position + kTablePrefix.size());
+  const std::string_view quoted_check = message.substr(check_position + kCheckPrefix.size());
+  return fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
+                     get_real_table_name(table), quoted_check.substr(0, quoted_check.size() - 1));
+}
+
 }  // namespace
 
 void throw_unsupported(std::string_view construct, std::string hint) {
@@ -62,7 +80,7 @@ void throw_unsupported(std::string_view construct, std::string hint) {
 
 void throw_if_error(const Status& status) {
   if (!status.is_ok()) {
-    throw SqlError(get_sqlstate(status), "{}", status.get_message())
+    throw SqlError(get_sqlstate(status), "{}", translate_message(status))
         .with_hint(status.get_code() == ErrorCode::kLimitExceeded
                        ? "Use COPY or `tessdb import` for bulk loads."
                        : "");

@@ -128,3 +128,14 @@ def test_commands_cannot_use_a_staged_table(connection, gateway, shared_cluster)
         assert "is staged" in shared_cluster.run_command(*arguments, input="id\n4\n",
                                                          check=False).stderr
     assert connection.execute("SELECT id FROM account").fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE account SET balance = 1000",
+    "BEGIN; TRUNCATE account; INSERT INTO account VALUES (3, NULL, 1000); COMMIT"])
+def test_check_of_the_nodes_has_the_message_of_postgres(connection, statement):
+    connection.execute("ALTER TABLE account ADD CONSTRAINT \"it's low\" CHECK (balance < 999)")
+    with pytest.raises(psycopg.errors.CheckViolation) as violation:
+        connection.execute(statement)
+    assert violation.value.diag.message_primary == (
+        'new row for relation "account" violates check constraint "it\'s low"')
