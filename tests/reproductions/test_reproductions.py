@@ -54,3 +54,8 @@ def test_promise_is_kept(script_path):
             is_open(script_path) and result.returncode not in (0, BUG_EXIT_CODE)):
         pytest.skip(f"{script_path.stem} did not reach its check: {output.strip()[-200:]}")
     assert result.returncode == 0, output
+
+
+def test_known_issues_list_each_open_bug():
+    words = set(re.findall(r"\w+", (PROJECT_DIRECTORY / "docs/known_issues.md").read_text()))
+    assert {get_bug_id(path) for path in SCRIPT_PATHS if is_open(path)} <= words
