@@ -22,6 +22,7 @@ int main(int /*argument_count*/, char** arguments) {
   }
   const int scan_count = std::stoi(arguments[2]);
   std::vector<ScanCursor> cursors;
+  cursors.reserve(scan_count);
   for (int index = 0; index < scan_count; ++index) {
     cursors.push_back(*client.open_scan({ScanQuery::for_table("item")}));
   }
@@ -29,11 +30,12 @@ int main(int /*argument_count*/, char** arguments) {
   int callback_count = 0;
   // The second scan waits in the client while the first retries.
   for (int index = 0; index < 2; ++index) {
-    client.open_scan_async({ScanQuery::for_table("item")}, [&, index](Result<ScanCursor> cursor) {
-      if (index == 1 && (code = cursor.get_code()) != ErrorCode::kOk) {
-        client.execute_async(read, {}, {}, [&](const TransactionResult&) { ++callback_count; });
-      }
-    });
+    client.open_scan_async(
+        {ScanQuery::for_table("item")}, [&, index](const Result<ScanCursor>& cursor) {
+          if (index == 1 && (code = cursor.get_code()) != ErrorCode::kOk) {
+            client.execute_async(read, {}, {}, [&](const TransactionResult&) { ++callback_count; });
+          }
+        });
     const auto end = std::chrono::steady_clock::now() + (scan_count > 0 ? 100ms : 0ms);
     while (std::chrono::steady_clock::now() < end) {
       client.poll(1ms);

@@ -20,8 +20,9 @@ using namespace std::chrono_literals;
 constexpr int kAccountCount = 24;
 
 static void require_ok(const Status& status) {
-  if (status.is_ok())
+  if (status.is_ok()) {
     return;
+  }
   std::cerr << to_string(status) << std::endl;
   std::_Exit(2);
 }
@@ -45,30 +46,36 @@ int main(int argument_count, char** arguments) {
   if (command == "create") {
     require_ok(client.create_table(
         {.name = "account", .columns = {{"id"}, {"balance"}}, .primary_key = {"id"}}));
-    for (int account = 0; account < kAccountCount; ++account)
+    for (int account = 0; account < kAccountCount; ++account) {
       require_ok(client.execute(insert, {account}, {.waits_for_durability = true}).get_status());
+    }
   } else if (command == "send") {
-    for (int account = 0; account < kAccountCount; ++account)
+    for (int account = 0; account < kAccountCount; ++account) {
       require_ok(client.execute(read, {account}).get_status());
+    }
     std::cout << "ready" << std::endl;
-    for (const timespec timeout{}; sigtimedwait(&signals, nullptr, &timeout) < 0;)
+    for (const timespec timeout{}; sigtimedwait(&signals, nullptr, &timeout) < 0;) {
       client.poll(1ms);
+    }
     std::vector<TransactionResult> results(argument_count > 3 ? argument_count - 3 : kAccountCount);
     int pending_count = results.size();
     for (int index = 0, first_account = kAccountCount - pending_count; index < std::ssize(results);
          ++index) {
       TransactionOptions options{.timeout = 500ms};
-      if (argument_count > 3)
+      if (argument_count > 3) {
         options.id = *parse_transaction_id(arguments[3 + index]);
+      }
       client.execute_async(debit, {first_account + index}, options,
                            [&, index](const TransactionResult& result) {
                              results[index] = result, --pending_count;
                            });
     }
-    while (pending_count > 0)
+    while (pending_count > 0) {
       client.poll(1ms);
-    for (const TransactionResult& result : results)
+    }
+    for (const TransactionResult& result : results) {
       std::cout << to_string(*result.get_id()) << " " << to_string(result.get_code()) << std::endl;
+    }
   } else {
     std::string text;
     for (int account = 0; std::cin >> text; ++account) {

@@ -10,8 +10,9 @@ using namespace tessdb;
 using namespace std::chrono_literals;
 
 static void require_ok(const Status& status) {
-  if (status.is_ok())
+  if (status.is_ok()) {
     return;
+  }
   std::cerr << to_string(status) << std::endl;
   std::_Exit(2);
 }

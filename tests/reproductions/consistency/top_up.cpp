@@ -15,8 +15,9 @@ using namespace tessdb;
 using namespace std::chrono_literals;
 
 static void require_ok(const Status& status) {
-  if (status.is_ok())
+  if (status.is_ok()) {
     return;
+  }
   std::cerr << to_string(status) << std::endl;
   std::_Exit(2);
 }
@@ -42,8 +43,9 @@ int main(int, char** arguments) {
         client.execute(top_up, {}, {.waits_for_durability = true, .id = id});
     require_ok(result.get_status());
     std::cout << to_string(id) << " " << to_string(result.get_epoch()) << std::endl;
-    if (command == "execute-and-die")
+    if (command == "execute-and-die") {
       std::_Exit(0);
+    }
     std::this_thread::sleep_for(3s);  // The library acknowledges the result after 1 s.
   } else if (command == "repeat") {
     const TransactionResult result =

@@ -28,8 +28,9 @@ int main(int, char** arguments) {
   const TransactionResult first = client->execute(first_read);
   require_ok(first.get_status());
 
-  if (kind == "one_validation")
+  if (kind == "one_validation") {
     charge.read("tariff", {1}).returning_columns({"fee"}).expect_result(first[0].get_fingerprint());
+  }
   charge.for_each_row(charge.read_list(parameter(0)), row_count, [&](const LoopRow& row) {
     if (kind == "row_validations") {
       charge.read("account", {row.get_result(0)})

@@ -25,7 +25,8 @@ int main(int, char** arguments) {
   require_ok(earlier.get_status());
   require_ok(later.get_status());
   int lower_count = 0;
-  for (int key = 0; key < kRowCount; ++key)
+  for (int key = 0; key < kRowCount; ++key) {
     lower_count += later[key].get_version() <= earlier[key].get_version();
+  }
   std::cout << "lower_count " << lower_count << std::endl;
 }

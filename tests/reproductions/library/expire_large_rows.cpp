@@ -28,14 +28,16 @@ int main(int, char** arguments) {
       .set("expires_at", expiry_time)
       .set("body", parameter(1));
   count.read("message", by_prefix({1}));
-  for (int id = 0; id < 512; ++id)
+  for (int id = 0; id < 512; ++id) {
     require_ok(client->execute(insert, {id, Bytes{body}}).get_status());
+  }
   std::cout << "is_loaded_in_time " << (client->get_cluster_time() < expiry_time) << "\n";
   std::size_t row_count = 1;
   while (row_count > 0 && client->get_cluster_time() < expiry_time + 15s) {
     std::this_thread::sleep_for(200ms);
-    if (const TransactionResult result = client->execute(count); result.is_ok())
+    if (const TransactionResult result = client->execute(count); result.is_ok()) {
       row_count = result[0].get_row_count();
+    }
   }
   std::cout << "remaining_count " << row_count << "\nelapsed_milliseconds "
             << (client->get_cluster_time() - expiry_time) / 1ms << std::endl;

@@ -19,12 +19,14 @@ int main(int, char** arguments) {
                                    .primary_key = {"topic", "position"},
                                    .partition_key = {"topic"}}));
   int topic = 1;
-  while (client->locate_key({topic}).group == client->locate_key({0}).group)
+  while (client->locate_key({topic}).group == client->locate_key({0}).group) {
     ++topic;
+  }
   Program load, advance, follow;
   load.insert("consumer", {0}).set("position", 0);
-  for (int position = 0; position < kMessageCount; ++position)
+  for (int position = 0; position < kMessageCount; ++position) {
     load.insert("message", {topic, position}).set("attempts", 0);
+  }
   require_ok(client->execute(load).get_status());
   advance.update("consumer", {0}).set("position", (column("position") + step) % kMessageCount);
   // The manual asks to make the most contended row the home.
@@ -42,6 +44,7 @@ int main(int, char** arguments) {
   std::atomic<int> write_count = 0;
   const Clock::time_point load_start = Clock::now();
   std::vector<std::jthread> advancers;
+  advancers.reserve(kWriterCount);
   for (int index = 0; index < kWriterCount; ++index) {
     advancers.emplace_back([&] {
       const auto writer = connect_client(arguments[1], {.threading = Threading::kCallerDriven});

@@ -34,16 +34,18 @@ int main(int argument_count, char** arguments) {
   read.read("payment", {1}).returning_columns({"amount"});
   update_by_reference.update("payment", by_unique_key("by_reference", {1})).set("amount", 1);
   const auto run_call = [&](const std::string& kind) {
-    if (kind == "scan")
+    if (kind == "scan") {
       return client
           ->scan({ScanQuery::for_table("payment")}, [](const ScanPage&) { return Status(); })
           .get_status();
-    if (kind != "optimistic")
+    }
+    if (kind != "optimistic") {
       return client
           ->execute(kind == "plain"    ? update
                     : kind == "unique" ? update_by_reference
                                        : insert)
           .get_status();
+    }
     const auto body = [&](OptimisticTransaction& transaction) {
       const TransactionResult result = transaction.execute(read);
       transaction.write(update);

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 inline void require_ok(const Status& status) {
-  if (status.is_ok())
+  if (status.is_ok()) {
     return;
+  }
   std::cerr << to_string(status) << std::endl;
   std::_Exit(2);
 }

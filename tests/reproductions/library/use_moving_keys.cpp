@@ -16,8 +16,9 @@ int main(int, char** arguments) {
                                    .primary_key = {"subscriber"},
                                    .unique_keys = {{"by_address", {"address"}}}}));
   Program load, swap, batch;
-  for (int key = 0; key < kRowCount; ++key)
+  for (int key = 0; key < kRowCount; ++key) {
     load.insert("lease", {key}).set("address", key).set("octets", 0);
+  }
   require_ok(client->execute(load).get_status());
   const auto first = swap.read("lease", {parameter(0)}),
              second = swap.read("lease", {parameter(1)});
@@ -30,8 +31,9 @@ int main(int, char** arguments) {
                          ? batch.read("lease", row)
                          : batch.update("lease", row).set("octets", column("octets") + 1);
     operation.returning_columns({"subscriber"});
-    if (selector == "guarded")
+    if (selector == "guarded") {
       operation.only_if(true);
+    }
   }
   const PreparedTransaction prepared_swap(swap), prepared_batch(batch);
 
