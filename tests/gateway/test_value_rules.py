@@ -25,7 +25,7 @@ def test_builtin_functions(compare):
         "jsonb_object_agg(timestamptz '2020-05-06 07:00+02', 1)", "time '08:15:00-05:30'",
         "CASE WHEN id = 1 THEN ROW(0.25, 1) ELSE ROW(1, 5000000000) END",
         "sign('NaN'::real)", "concat_ws(code, 1, 2)", "'0'::jsonb::boolean", "(ARRAY[code])[1]",
-        "array_agg(code), array_agg(code)::text[]",
+        "array_agg(code ORDER BY id), array_agg(code ORDER BY id)::text[]",
         "coalesce(CASE WHEN id = 2 THEN ROW(1) END, ROW(1.5))")))
     compare("SELECT code = ANY (codes), codes[1] = 'AT' FROM t, "
             "(SELECT ARRAY[code] AS codes FROM t WHERE id = 1) s",
@@ -92,7 +92,8 @@ CREATE FUNCTION read_label(p int) RETURNS text LANGUAGE plpgsql AS $$
 
 
 @pytest.mark.parametrize("type_name, valid_texts, invalid_texts", [
-    ("date", ["March 3, 2021", "03/04/2021", "210304", "tomorrow"], ["", "market 1", "2021-02-30"]),
+    ("date", ["March 3, 2021", "03/04/2021", "210304", "tomorrow", "29 Feb 2024"],
+     ["", "market 1", "2021-02-30", "29 Feb 2023", "April 31, 2021", "02/30/2021", "2021-Jun-31"]),
     ("time", ["9:15 am", "0915", "09:15 CET"], ["late", "25:00", "9"]),
     ("interval", ["P1DT2H", "1-6", "2 decades"], ["long", "3 apples"])])
 def test_handler_catches_only_invalid_input(routines, type_name, valid_texts, invalid_texts):

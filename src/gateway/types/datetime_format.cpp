@@ -43,17 +43,46 @@ bool has_unsupported_format(const SqlType& type, std::string_view text) {
                                                              : kDateFormats);
 }
 
+// Returns true if `text` names a day that does not exist, in an order that only PostgreSQL reads.
+bool has_nonexistent_day(std::string_view text) {
+  static const boost::regex kFields(
+      R"(^(?:(?<day>\d\d?)[-/., ]*(?<month>[a-z]{3})[a-z]*[-/., ]*(?<year>\d{4}))"
+      R"(|(?<month>[a-z]{3}|\d\d?)[a-z]*[-/., ]+(?<day>\d\d?)[-/., ]+(?<year>\d{4}))"
+      R"(|(?<year>\d{4})[-/., ]+(?<month>[a-z]{3}|\d\d?)[a-z]*[-/., ]+(?<day>\d\d?))\b)");
+  constexpr std::string_view kMonths = "    jan feb mar apr may jun jul aug sep oct nov dec";
+  constexpr std::size_t kMaxPrefixSize = 32;
+  const std::string prefix = absl::AsciiStrToLower(std::string(text.substr(0, kMaxPrefixSize)));
+  boost::smatch fields;
+  if (!boost::regex_search(prefix, fields, kFields)) {
+    return false;
+  }
+  const std::string name = fields.str("month");
+  const std::size_t name_offset = kMonths.find(name);
+  if (absl::ascii_isalpha(name[0]) && name_offset == std::string_view::npos) {
+    return false;
+  }
+  const int month =
+      absl::ascii_isalpha(name[0]) ? static_cast<int>(name_offset / 4) : std::stoi(name);
+  const absl::CivilDay day(std::stoi(fields.str("year")), month, std::stoi(fields.str("day")));
+  return day.month() != month;
+}
+
 // An exception handler catches invalid input, but must not hide that valid input was not read.
 void throw_if_failed(const TimeScanner& scanner, SqlType type, std::string_view text) {
-  if (scanner.get_error() != ErrorCode::kOk && has_unsupported_format(type, text)) {
+  if (scanner.get_error() == ErrorCode::kOk) {
+    return;
+  }
+  const bool is_out_of_range =
+      type.get_category() == TypeCategory::kTime && has_nonexistent_day(text);
+  if (!is_out_of_range && has_unsupported_format(type, text)) {
     throw_unsupported(fmt::format("the format \"{:.100}\" of type {}", text, to_string(type)),
                       "Use a form such as 2024-01-31, 22:30:00 or 1 day 02:00:00.");
   }
-  if (scanner.get_error() == ErrorCode::kInvalidArgument) {
+  if (!is_out_of_range && scanner.get_error() == ErrorCode::kInvalidArgument) {
     throw SqlError(sqlstate::kInvalidDatetimeFormat,
                    "invalid input syntax for type {}: \"{:.100}\"", to_string(type), text);
   }
-  if (scanner.get_error() == ErrorCode::kOverflow) {
+  if (is_out_of_range || scanner.get_error() == ErrorCode::kOverflow) {
     throw SqlError(sqlstate::kDatetimeFieldOverflow,
                    "date/time field value out of range: \"{:.100}\"", text);
   }
