@@ -27,15 +27,16 @@ def unpack_cluster(start_cluster, name, node_count, **options):
     return cluster
 
 
-def start_from_archive(start_cluster, name, node_count=2, **options):
+def start_from_archive(start_cluster, name, node_count=2, finalizes=False, **options):
     cluster = unpack_cluster(start_cluster, name, node_count, **options)
     cluster.start_nodes(*cluster.process_ids)
     cluster.wait_until_healthy()
     assert cluster.get_status()["active_version"] == 5
-    cluster.run_command("cluster", "finalize")
-    cluster.wait_for_status(
-        lambda status: status["active_version"] == status["arbitrator"]["max_version"],
-        "the version of this build to be active")
+    if finalizes:
+        cluster.run_command("cluster", "finalize")
+        cluster.wait_for_status(
+            lambda status: status["active_version"] == status["arbitrator"]["max_version"],
+            "the version of this build to be active")
     return cluster
 
 
@@ -107,8 +108,10 @@ def test_cluster_opens_a_log_with_two_generations(start_cluster):
 
 
 @pytest.mark.parametrize("release", NODE_COUNTS)
-def test_cluster_opens_tables_outcomes_and_users(start_cluster, release):
-    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNTS[release])
+@pytest.mark.parametrize("finalizes", [False, True])
+def test_cluster_opens_tables_outcomes_and_users(start_cluster, release, finalizes):
+    cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNTS[release],
+                                 finalizes)
     expected = read_expected_values(cluster.directory)
     check_outcomes(cluster, expected)
     check_telco_tables(cluster)
@@ -212,8 +215,9 @@ def check_sql_objects(gateway):
     assert read_rows(gateway, ["customer", "payment"]) == {"customer": [], "payment": []}
 
 
-def test_cluster_opens_sql_objects_privileges_and_subscriptions(start_cluster):
-    cluster = start_from_archive(start_cluster, "release_0.5.0_sql_objects")
+@pytest.mark.parametrize("finalizes", [False, True])
+def test_cluster_opens_sql_objects_privileges_and_subscriptions(start_cluster, finalizes):
+    cluster = start_from_archive(start_cluster, "release_0.5.0_sql_objects", finalizes=finalizes)
     expected = read_expected_values(cluster.directory)
     changes = cluster.run_command("subscription", "read", "feed").stdout.splitlines()
     assert len(changes) == len(expected["changes"]) >= 5
