@@ -106,7 +106,9 @@ class FakeWorker final : public Actor, public PrimaryObserver {
     }
   }
   void handle_message(const Message& message, TimePoint now) override {
-    service_.handle_message(message, now);
+    if (!service_.handle_guard_message(message, now)) {
+      service_.handle_message(message, now);
+    }
   }
   TimePoint poll(TimePoint now) override { return service_.poll(now); }
   void start_primary(PartitionId id, PrimaryLog& log, TimePoint) override {
