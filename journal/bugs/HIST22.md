@@ -15,3 +15,5 @@
 - **Cost:** one round trip in a failover that starts while the arbitrator witnesses. If another whole ack set is silent then, the failover
   waits for its promotion or seal.
 - **Test:** `OverlapScenarioTest.SideWithoutAWholeGroupDoesNotCommitBetweenCommitsOfTheOther`, which fails without the fix.
+- **Remainder of the planner rule, fixed:** with groups of 3, that test failed for 4 of 24 seeds. A second proposer of the incomplete side kept outbidding the complete side, although
+  its own view was withheld too. Such a node now waits for `control_timeout` while a peer that it reaches has its promise. None of 60 seeds fails.

@@ -266,6 +266,15 @@ bool ViewChanger::has_quorum_of_votes(const PeerReportSet& peer_reports) const {
                              collect_evidence_for_votes(peer_reports)));
 }
 
+// Such a peer on an incomplete side withholds its view. Further ballots of that side would only
+// reject those of a complete side.
+bool ViewChanger::has_proposing_peer(const PeerReportSet& peer_reports) const {
+  const Member proposer = acceptor_.get_promised_ballot().proposer;
+  return proposer.node != context_.self.node && peer_reports.find_report(proposer) != nullptr &&
+         std::ranges::count(peers_.get_self().report.suspicions, proposer, &Suspicion::suspect) ==
+             0;
+}
+
 TimePoint ViewChanger::get_start_time(const PeerReportSet& peer_reports) const {
   const TimePoint turn = attempts_.needed_since + get_rank(peer_reports) * kProposalTimeout;
   if (!needs_cluster_recovery_) {
@@ -276,8 +285,9 @@ TimePoint ViewChanger::get_start_time(const PeerReportSet& peer_reports) const {
     }
     const Duration delay = needs_recovery_round_ && expects_more_successors(peer_reports)
                                ? settings_.recovery_delay
-                           : may_be_incomplete_side(peer_reports) ? kProposalTimeout
-                                                                  : Duration{};
+                           : !may_be_incomplete_side(peer_reports) ? Duration{}
+                           : has_proposing_peer(peer_reports)      ? settings_.control_timeout
+                                                                   : kProposalTimeout;
     return are_only_stopped_nodes_absent(peer_reports) ? turn + delay
                                                        : std::max(turn + delay, settled_at_);
   }

@@ -46,6 +46,7 @@ class ViewChanger {
   std::optional<Proposal> plan_successor(const PeerReportSet& peer_reports);
   void add_nodes_of_later_steps(const PeerReportSet& peer_reports);
   [[nodiscard]] bool has_quorum_of_votes(const PeerReportSet& peer_reports) const;
+  [[nodiscard]] bool has_proposing_peer(const PeerReportSet& peer_reports) const;
   [[nodiscard]] TimePoint get_start_time(const PeerReportSet& peer_reports) const;
   [[nodiscard]] int get_rank(const PeerReportSet& peer_reports) const;
   void start_round(TimePoint now);
