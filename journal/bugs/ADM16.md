@@ -6,6 +6,6 @@
 - **Fix:** a removal needs the leader's proof: a summary of the subscriptions that needs no epoch before the group's last change. While a node retires, the primary of their rows sends one in every
   epoch, also without a subscription, which covers one that has just been created too. A repeated summary counts once it is durable, so an absent standby delays nothing.
   A retiring group without live nodes starts again with those that answer, because only a live node serves log reads.
-- **Before `cluster finalize`:** the leader may be of 0.5.0. An absent node is then kept while the leader knows of a subscription.
+- **Before `cluster finalize`:** the leader may be of 0.5.0. Such a leader gives no proof, so an absent node is kept while it knows of a subscription. See [CHK33](CHK33.md).
 - **Cost:** a retirement waits about three epochs longer. A dead node retires only once every subscription has passed its departure, or was dropped.
 - **Test:** the retirement tests of `SubscriptionScenarioTest`, and `RetirementTest.AbsentNodeRetiresOnlyWithTheProofOfTheLeader`.

@@ -1,1 +1,1 @@
-tessdb_add_component(log_reader DEPENDS tessdb_durability TEST_DEPENDS tessdb_sim_kernel)
+tessdb_add_component(log_reader DEPENDS tessdb_durability TEST_DEPENDS tessdb_sim_kernel tessdb_transaction)

@@ -19,7 +19,7 @@ bool SubscriptionTracker::handle_message(const Message& message) {
 
 bool SubscriptionTracker::is_repetition(const SubscriptionSummary& summary) const {
   SubscriptionSummary repetition = summary_;
-  repetition.epoch.number = summary.epoch.number;
+  repetition.epoch = summary.epoch;
   repetition.lsn = summary.lsn;
   return summary == repetition;
 }
@@ -49,9 +49,13 @@ void SubscriptionTracker::track_terms(const View& view, Epoch announced_epoch) {
   const bool has_retiring_node =
       std::ranges::count(view.topology.nodes, NodeStage::kRetiring, &NodePlacement::stage) > 0;
   has_periodic_summaries_ = has_retiring_node && view.active_version >= kVersion6;
+  // Before kVersion6, a leader of 0.5.0 asks the retiring node itself.
+  const NodeId self = context_.self.node;
+  const bool reports_own_log =
+      !has_periodic_summaries_ && view.topology.nodes[self.value].stage == NodeStage::kRetiring;
   // Another node may have missed announcements, and a process that has just started has none.
   const bool knows_epoch = announced_epoch.generation == view.get_generation() &&
-                           (view.leader == context_.self.node || !has_periodic_summaries_);
+                           (view.leader == self || reports_own_log);
   if (has_retiring_node && knows_epoch &&
       view.number > (term_starts_.empty() ? released_term_ : term_starts_.back().first)) {
     if (term_starts_.size() == kMaxTrackedCount) {

@@ -207,10 +207,14 @@ class PlacementPlanner {
   // subscriptions.
   [[nodiscard]] bool holds_subscription_log(NodeId node) const {
     const NodeReport* leader_report = find_current_report(view_.leader);
-    const bool has_leader_proof = view_.active_version >= kVersion6;
-    if (!has_leader_proof && leader_report != nullptr && !leader_report->subscription_term) {
+    const bool has_periodic_summaries = view_.active_version >= kVersion6;
+    if (!has_periodic_summaries && leader_report != nullptr && !leader_report->subscription_term) {
       return false;
     }
+    // `cluster finalize` needs every process, so the removal of a dead node must not wait for it.
+    const bool has_leader_proof =
+        has_periodic_summaries ||
+        (leader_report != nullptr && leader_report->supported_versions.max >= kVersion6);
     const NodeReport* report = has_leader_proof ? leader_report : find_current_report(node);
     return report == nullptr || report->subscription_term < view_.get_group(node).term;
   }

@@ -83,6 +83,22 @@ TEST_F(RetirementTest, AbsentNodeRetiresOnlyWithTheProofOfTheLeader) {
   EXPECT_TRUE(is_removed());
 }
 
+TEST_F(RetirementTest, AbsentNodeRetiresBeforeFinalizationWithTheProofOfAnUpgradedLeader) {
+  constexpr ProtocolVersion kVersion5{5};
+  move_all_partitions_away();
+  next_view_.active_version = kVersion5;
+  install_view(next_view_);
+  set_answering(3, false);
+  get_report(1).supported_versions.max = kVersion5;
+  EXPECT_EQ(change_view(), "unchanged");
+  get_report(1).supported_versions.max = kVersion6;
+  get_report(1).subscription_term = Term{};
+  EXPECT_EQ(change_view(), "unchanged");
+  get_report(1).subscription_term = get_view().number;
+  change_view();
+  EXPECT_TRUE(is_removed());
+}
+
 TEST(ConcurrentRetirementTest, RemovesNodesThatAreSwitchableAtDifferentTimes) {
   TestPeerReports peer_reports(1, 4);
   View view = peer_reports.get_view();
