@@ -18,6 +18,9 @@ constexpr Duration kRejectionRetryDelay = 1s;
 constexpr Duration kCutOffDelay = 1s;
 // Longer than a failover, so that the arbitrator is not asked by every client in each of them.
 constexpr Duration kArbitratorQueryDelay = 500ms;
+// The arbitrator also lacks a quorum while the nodes are only paused, so its report ends calls as
+// late as those 3 s allow. A split cannot have begun before the last notification of a node.
+constexpr Duration kMaxSilenceDuration = 2800ms;
 constexpr Duration kMaxPollLateness = 100ms;
 constexpr Duration kMaxTakeoverDelay = 2s;
 constexpr Duration kMaxSiteChangeDelay = 5s;
@@ -183,6 +186,7 @@ void ViewTracker::handle_notification(NodeId sender, const EpochNotification& no
   if (notification.is_serving) {
     context_.observe_epoch(notification.announced);
     outage_start_time_ = unavailable_time_ = cut_off_time_ = kNever;
+    last_serving_time_ = context_.now;
     if (view_ && !std::exchange(seed_nodes_, {}).empty()) {
       update_sources();
     }
@@ -269,7 +273,8 @@ void ViewTracker::postpone_outdated_unavailability() {
   if (unavailable_time_ != kNever &&
       context_.now - last_poll_time_ > context_.options.probe_delay + kMaxPollLateness) {
     last_poll_time_ = context_.now;
-    unavailable_time_ = context_.now + context_.options.unavailable_timeout;
+    unavailable_time_ =
+        std::max(unavailable_time_, context_.now + context_.options.unavailable_timeout);
   }
 }
 
@@ -348,10 +353,9 @@ bool ViewTracker::have_all_sources_failed() const {
 }
 
 // Nodes whose hosts refuse connections are not cut off, and their restart settles open writes.
-bool ViewTracker::is_on_losing_side() const {
-  return std::ranges::count(sources_, State::kNotServing, &Source::state) > 0 ||
-         (arbitrator_ && arbitrator_->is_subscribed() && arbitrator_->lacks_quorum &&
-          !std::ranges::all_of(sources_, &Source::has_stopped));
+bool ViewTracker::is_split_reported_by_arbitrator() const {
+  return arbitrator_ && arbitrator_->is_subscribed() && arbitrator_->lacks_quorum &&
+         !std::ranges::all_of(sources_, &Source::has_stopped);
 }
 
 void ViewTracker::update_arbitrator_subscription() {
@@ -375,8 +379,17 @@ void ViewTracker::update_availability() {
   outage_start_time_ = std::min(outage_start_time_, context_.now);
   const TimePoint time =
       std::max(context_.now + context_.options.unavailable_timeout, site_change_deadline_);
-  const bool is_refused = is_on_losing_side();
-  cut_off_time_ = is_refused ? std::min(cut_off_time_, time + kCutOffDelay) : kNever;
+  const bool is_refused = std::ranges::count(sources_, State::kNotServing, &Source::state) > 0;
+  if (is_refused) {
+    cut_off_time_ = std::min(cut_off_time_, time + kCutOffDelay);
+  } else if (is_split_reported_by_arbitrator()) {
+    const TimePoint deadline =
+        std::min(last_serving_time_, outage_start_time_) + kMaxSilenceDuration;
+    unavailable_time_ = std::min(unavailable_time_, std::max(time, deadline));
+    cut_off_time_ = std::min(cut_off_time_, std::max(time + kCutOffDelay, deadline));
+  } else {
+    cut_off_time_ = kNever;
+  }
   const bool awaits_first_view = !view_ && arbitrator_ && arbitrator_->awaits_reply &&
                                  arbitrator_->failure.is_ok() &&
                                  context_.now - arbitrator_->event_time < kReconnectTimeout;

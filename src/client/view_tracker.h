@@ -84,7 +84,7 @@ class ViewTracker {
   void add_subscriptions();
   void remove_surplus_subscriptions();
   [[nodiscard]] bool have_all_sources_failed() const;
-  [[nodiscard]] bool is_on_losing_side() const;
+  [[nodiscard]] bool is_split_reported_by_arbitrator() const;
   void update_arbitrator_subscription();
   void update_availability();
 
@@ -103,6 +103,7 @@ class ViewTracker {
   TimePoint next_poll_time_ = TimePoint::min();
   TimePoint confirmation_time_ = TimePoint::min();  // Of the last request that was answered.
   TimePoint outage_start_time_ = kNever;            // Since when no reachable node has served.
+  TimePoint last_serving_time_ = kNever;            // Of the last notification of a serving node.
   TimePoint unavailable_time_ = kNever;
   TimePoint cut_off_time_ = kNever;
   TimePoint last_poll_time_;

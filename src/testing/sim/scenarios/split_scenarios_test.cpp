@@ -39,6 +39,26 @@ TEST_P(ScenarioTest, OpenWriteEndsOnASideThatHasOnlyTheArbitrator) {
   commit_write();
 }
 
+TEST_P(ScenarioTest, ReadOutlastsAPauseOfAllDataNodes) {
+  start_cluster();
+  commit_write();
+  pause_nodes(first_side_ + second_side_, 1500ms);
+  EXPECT_EQ(wait_for_completion(start_read()), Completion::kSucceeded);
+}
+
+TEST_P(ScenarioTest, IdleClientIsRefusedInTimeOnASideThatHasOnlyTheArbitrator) {
+  start_cluster();
+  commit_write();
+  get_network().partition_hosts({kArbitratorId, clients_[0]}, first_side_ + second_side_);
+  run_for(2s);
+  Call read = start_read();
+  run_for(1s);
+  EXPECT_EQ(read.completion, Completion::kFailed);
+  get_network().heal_partitions();
+  run_for(3s);
+  commit_write();
+}
+
 TEST_P(ScenarioTest, Case03ArbitratorRestart) {
   start_cluster();
   const Nodes second_hosts = second_side_ + Nodes{clients_[1]};
