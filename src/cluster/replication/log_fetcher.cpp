@@ -295,16 +295,31 @@ void LogFetcher::send_probes() {
   }
 }
 
+TimePoint LogFetcher::count_idle_rounds(TimePoint now) {
+  if (!expects_records()) {
+    return kNever;
+  }
+  start_due_round(now);
+  return request_time_;
+}
+
+bool LogFetcher::start_due_round(TimePoint now) {
+  if (now < request_time_) {
+    return false;
+  }
+  request_time_ = now + context_.settings.retransmit_interval;
+  ++round_count_;
+  ++stalled_round_count_;
+  return true;
+}
+
 TimePoint LogFetcher::poll(TimePoint now) {
   // A promoted node does not wait for its disk, because its group does not serve meanwhile.
   if (log_.is_backlogged() && !contains_member(get_group().live, context_.get_self())) {
     return kNever;
   }
   request_pieces(now);
-  if (now >= request_time_) {
-    request_time_ = now + context_.settings.retransmit_interval;
-    ++round_count_;
-    ++stalled_round_count_;
+  if (start_due_round(now)) {
     update_state();
     needs_probes_ = true;
   }

@@ -32,6 +32,9 @@ class LogFetcher {
     holders_[node].is_collecting = false;
   }
   TimePoint poll(TimePoint now);
+  // Replaces poll if the log needs no further record. Counts rounds without sending requests, until
+  // expects_records returns false.
+  TimePoint count_idle_rounds(TimePoint now);
 
   // Returns true if the log has every record that was committed before the current term. The
   // witnesses that prove this have installed that term, so they acknowledge no earlier primary.
@@ -70,6 +73,8 @@ class LogFetcher {
   [[nodiscard]] FetchRequest make_request(std::uint64_t window_bytes) const;
   void request_pieces(TimePoint now);
   void send_probes();
+  // Returns true if a round was due.
+  bool start_due_round(TimePoint now);
   void record_progress(Lsn remaining_record_count, TimePoint now);
   void update_state();
 

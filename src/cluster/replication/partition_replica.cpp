@@ -616,8 +616,14 @@ TimePoint PartitionReplica::poll_role(TimePoint now) {
   const bool has_holder = seal_fetcher_.has_source() && !context_.is_fenced;
   const bool needs_witnesses =
       fetcher_ && !awaits_primary && !(get_group().is_sealed() && (is_at_seal() || has_holder));
-  return std::min({needs_witnesses ? fetcher_->poll(now) : kNever, seal_fetcher_.poll(now),
-                   follower_ ? follower_->poll(now) : kNever});
+  TimePoint fetch_time = kNever;
+  if (needs_witnesses) {
+    fetch_time = fetcher_->poll(now);
+  } else if (fetcher_ && context_.is_fenced && is_at_seal()) {
+    // A recovery waits while records are expected, which gives the disk time to sync the last ones.
+    fetch_time = fetcher_->count_idle_rounds(now);
+  }
+  return std::min({fetch_time, seal_fetcher_.poll(now), follower_ ? follower_->poll(now) : kNever});
 }
 
 // Witnesses backfill their log to the durable LSN, so that it extends the disk of a crashed

@@ -87,6 +87,20 @@ TEST_P(SealRecoveryScenarioTest, RecoveryBelowTheSealFetchesFromTheArbitrator) {
   expect_recovery_below_seal(second_side_, {});
 }
 
+TEST_P(SealRecoveryScenarioTest, DeclarationTakesEffectOnceTheEarlierReplicaIsAtTheSeal) {
+  start_cluster();
+  Call write = seal_group_after_absence(peers_);
+  const Nodes lost_nodes = {kA, witnesses_.back()};
+  run_for(60ms);  // The witnesses sync their files.
+  ASSERT_LT(get_monitor().get_durable_epoch(), get_seal().value().epoch);
+  restart_site_without(lost_nodes);
+  run_for(2s);
+  EXPECT_EQ(
+      to_string(cluster_->get_operator().run_command(kB, DeclareStoppedCommand{lost_nodes}, 20s)),
+      "ok");
+  expect_service_with(write);
+}
+
 TEST_P(SealRecoveryScenarioTest, EarlierReplicaFetchesWhatTheHoldersHaveNotCopied) {
   options_.shape.group_count = 4;
   start_cluster();
