@@ -135,6 +135,30 @@ def test_primary_that_is_lost_during_a_resize_becomes_the_standby(start_cluster)
     assert_clients_find_row(first)
 
 
+@pytest.mark.parametrize("starts_retiring_nodes", [False, True])
+def test_create_leaves_out_retiring_nodes_that_its_file_lists(start_cluster, starts_retiring_nodes):
+    first = start_site(start_cluster, node_count=4)
+    second = start_site(start_cluster)
+    store_row(first)
+    create_standby(second, first)
+    first.run_command("subscription", "create", "billing")
+    earlier_text = first.config_path.read_text()
+    first.remove_nodes(3, 4)
+    first.run_command("cluster", "reconfigure", "--no-wait")
+    wait_until_protected(first)
+    first.pause_and_kill_nodes(*first.process_ids, 3, 4)
+    promote_standby(second)
+
+    later_text = first.config_path.read_text()
+    first.config_path.write_text(earlier_text)
+    first.start_nodes(*first.process_ids, *((3, 4) if starts_retiring_nodes else ()))
+    create_standby(first, second)
+    first.config_path.write_text(later_text)
+    wait_until_following(first)
+    switch_over(first)
+    assert_clients_find_row(first)
+
+
 def test_observer_outlives_a_hangup(start_cluster):
     primary, standby = start_site(start_cluster), start_site(start_cluster)
     create_standby(standby, primary)

@@ -88,7 +88,13 @@ Topology remove_retiring_nodes(Topology topology) {
 Result<SiteReplies> query_future_standby(const SiteProcedure& procedure) {
   const auto query = [&]() -> Result<SiteReplies> {
     const SiteReplies replies = procedure.standby.query_processes();
-    const Topology topology = remove_retiring_nodes(procedure.standby.get_topology());
+    // A configuration file does not say which of its nodes are retiring.
+    const View* view = replies.find_view();
+    const Topology topology =
+        remove_retiring_nodes(view != nullptr ? view->topology : procedure.standby.get_topology());
+    if (topology.list_processes() != procedure.standby.get_topology().list_processes()) {
+      procedure.standby.set_topology(topology);
+    }
     SiteReplies::ReplyMap remaining = replies.get_all();
     std::erase_if(remaining, [&](const auto& entry) { return !topology.has_process(entry.first); });
     return require_all_answers(SiteReplies(std::move(remaining)), "standby");
@@ -208,9 +214,6 @@ Result<Epoch> create_standby(const SiteProcedure& procedure, const std::string& 
   const View* primary = primary_replies.find_view();
   TESSDB_RETURN_IF_ERROR(check_former_role(replies, *primary, check_empty));
   const Topology topology = choose_topology(procedure.standby, replies, *primary);
-  if (topology.list_processes() != procedure.standby.get_topology().list_processes()) {
-    procedure.standby.set_topology(topology);
-  }
   const std::vector<SiteAddress> addresses = list_site_addresses(topology);
   const std::vector<SiteAddress>& current = primary->site.standby_nodes;
   if (!current.empty() && std::ranges::find_first_of(current, addresses) == current.end()) {
