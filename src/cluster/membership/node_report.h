@@ -95,8 +95,8 @@ struct NodeReport {
   WitnessSpace witness_space;
   bool has_slow_link = false;  // By its own SlowLinkDetector.
   // All subscriptions have read the log up to the start of this view. It advances only while a
-  // node retires, and from kVersion6 on only at the leader. Before that version, it is present
-  // only with subscriptions.
+  // node retires, and only at the leader. Before kVersion6, it also advances at a retiring node,
+  // and is present only with subscriptions.
   std::optional<Term> subscription_term;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
