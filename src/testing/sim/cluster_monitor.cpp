@@ -104,8 +104,25 @@ bool ClusterMonitor::is_running(Member member) const {
 void ClusterMonitor::record_exit(NodeId node) {
   if (const auto entry = closed_processes_.extract(node)) {
     exited_processes_.insert(entry.mapped());
-    closing_witnesses_.erase(entry.mapped());
+    for (auto& [group, witnesses] : closing_witnesses_) {
+      witnesses.erase(entry.mapped());
+    }
   }
+}
+
+bool ClusterMonitor::has_unsaved_witness_exit(GroupId group) const {
+  const auto entry = closing_witnesses_.find(group);
+  return entry != closing_witnesses_.end() && !entry->second.empty();
+}
+
+void ClusterMonitor::record_witness_coverage(GroupId group, TimePoint commit_time) {
+  std::map<Member, TimePoint>& witnesses = closing_witnesses_[group];
+  for (auto& [witness, end_time] : witnesses) {
+    if (!is_running(witness)) {
+      end_time = std::min(end_time, simulation_.get_time());
+    }
+  }
+  std::erase_if(witnesses, [&](const auto& entry) { return entry.second < commit_time; });
 }
 
 bool ClusterMonitor::has_saved_logs(Member member) const {
@@ -161,11 +178,12 @@ void ClusterMonitor::observe_frame(const FrameEvent& event) {
   } else if (const auto close = event.decode_as<CloseLogs>()) {
     closed_processes_[member.node] = close->ends_generation ? Member{} : member;
     closed_views_[member] = installed_views_[member.node];
-    if (!close->ends_generation && has_view() &&
-        std::ranges::any_of(get_view().groups, [&](const GroupView& group) {
-          return contains_member(group.list_log_holders(), member);
-        })) {
-      closing_witnesses_.insert(member);
+    if (!close->ends_generation && has_view()) {
+      for (GroupId group; group.value < get_view().groups.size(); ++group.value) {
+        if (contains_member(get_view().groups[group.value].list_log_holders(), member)) {
+          closing_witnesses_[group].try_emplace(member, kNever);
+        }
+      }
     }
   } else if (const auto chosen = event.decode_as<ChosenView>()) {
     chosen_views_.try_emplace(chosen->proposal.view.number, chosen->proposal.view);

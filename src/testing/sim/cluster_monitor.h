@@ -54,8 +54,12 @@ class ClusterMonitor {
   void record_exit(NodeId node);
   // Returns true if the view lists `member`, and it has ended by an orderly exit.
   [[nodiscard]] bool has_exited(Member member) const { return exited_processes_.contains(member); }
-  // Returns true if a process with a witness log has begun an exit that has not succeeded.
-  [[nodiscard]] bool has_unsaved_witness_exit() const { return !closing_witnesses_.empty(); }
+  // Returns true if a process with a witness log of `group` has begun an exit that has not
+  // succeeded, and no backfill has replaced that log since.
+  [[nodiscard]] bool has_unsaved_witness_exit(GroupId group) const;
+  // Call it when each replica of `group` is live, or synced witness files lead from its disk to the
+  // commits of `commit_time`.
+  void record_witness_coverage(GroupId group, TimePoint commit_time);
   // Returns the estimated size of the last copy of `partition` that has started, or 0.
   [[nodiscard]] std::uint64_t get_copy_bytes(PartitionId partition) const;
   // From now on, no successor on `node` is required to restore the logs of an exit.
@@ -118,7 +122,8 @@ class ClusterMonitor {
   std::map<NodeId, Member> closed_processes_;  // The last one of each node that began to exit.
   std::map<Member, ViewNumber> closed_views_;  // The last one that each of them had installed.
   std::set<Member> exited_processes_;
-  std::set<Member> closing_witnesses_;
+  // For each group, with a time by which the process had ended, or kNever.
+  std::map<GroupId, std::map<Member, TimePoint>> closing_witnesses_;
   std::map<PartitionId, std::uint64_t> copy_bytes_;
   std::set<NodeId> faulty_disks_;
   Status violation_;

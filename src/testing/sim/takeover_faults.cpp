@@ -57,7 +57,8 @@ Status FaultInjector::check_takeover(const std::vector<NodeId>& survivors) {
   for (const NodeId survivor : survivors) {
     // The primary may have trimmed the records that such an exit has lost, and the node then counts
     // as lost.
-    if (monitor_.has_unsaved_witness_exit() && !witnessed_log_check_.is_covered(survivor)) {
+    if (monitor_.has_unsaved_witness_exit(cluster_.get_topology().get_group(survivor)) &&
+        !witnessed_log_check_.is_covered(survivor)) {
       ++counters_["sim_takeover_gaps_total"];
       continue;
     }

@@ -63,6 +63,7 @@ void WitnessedLogCheck::observe_frame(const FrameEvent& event) {
       for (auto& [partition, log] : logs_) {
         check_watermark(partition, log);
       }
+      report_coverage();
     }
   } else if (get_family(event.frame.type) == MessageFamily::kLocal) {
     observe_witness_files(event,
@@ -218,6 +219,7 @@ void WitnessedLogCheck::check_watermark(PartitionId partition, PartitionLog& log
   }
   const auto& [epoch, close] = *std::prev(next);
   const GroupView& group = view.get_group(partition);
+  bool has_gap = false;
   for (auto& [node, replica] : log.replicas) {
     if (!view.topology.is_member(node) || &view.get_group(node) != &group ||
         (find_member(group.live, node) != nullptr && !group.is_promoting)) {
@@ -230,6 +232,7 @@ void WitnessedLogCheck::check_watermark(PartitionId partition, PartitionLog& log
     replica.absence_time = std::min(replica.absence_time, simulation_.get_time());
     const Lsn reachable_lsn = find_reachable_lsn(log, replica.synced_lsn);
     replica.is_covered = reachable_lsn >= close.lsn;
+    has_gap |= !replica.is_covered;
     replica.has_been_covered |= replica.is_covered && close.lsn > replica.synced_lsn;
     if (!(replica.has_been_covered || expects_backfill(replica, close)) || group.is_offline() ||
         epoch.generation != watermark_.generation) {
@@ -247,6 +250,23 @@ void WitnessedLogCheck::check_watermark(PartitionId partition, PartitionLog& log
           "expected LSN {}, which closes the watermark {}",
           partition, replica.synced_lsn, node, reachable_lsn, close.lsn, watermark_));
     }
+  }
+  if (!has_gap) {
+    log.covered_time = close.time;
+  }
+}
+
+void WitnessedLogCheck::report_coverage() {
+  const Topology& topology = monitor_.get_view().topology;
+  for (GroupId group; group.value < topology.group_count; ++group.value) {
+    if (!monitor_.has_unsaved_witness_exit(group)) {
+      continue;
+    }
+    TimePoint covered_time = kNever;
+    for (const PartitionId partition : topology.list_partitions(group)) {
+      covered_time = std::min(covered_time, logs_[partition].covered_time);
+    }
+    monitor_.record_witness_coverage(group, covered_time);
   }
 }
 

@@ -55,6 +55,8 @@ class WitnessedLogCheck {
     std::map<Lsn, TimePoint> witnessed_commit_times;  // When a witness first learned each one.
     std::map<NodeId, Replica> replicas;
     bool has_overflowed = false;
+    // Of the last close that the files covered for every absent replica.
+    TimePoint covered_time = TimePoint::min();
     TimePoint backfill_time = TimePoint::min();  // Of the last sign of an unfinished backfill.
     TimePoint request_time = TimePoint::min();   // Of the last request, or of the first such sign.
   };
@@ -66,6 +68,7 @@ class WitnessedLogCheck {
   void record_backfill_state(PartitionLog& log);
   void record_entry(const LogEntry& entry);
   void check_watermark(PartitionId partition, PartitionLog& log);
+  void report_coverage();
   void excuse_interrupted_backfills();
   // Returns true if the first witnesses of the absent `replica` must have started their backfill.
   [[nodiscard]] bool expects_backfill(const Replica& replica, const Close& close) const;

@@ -101,6 +101,8 @@ class WitnessFileScenarioTest : public ScenarioTest {
     }
     return max_stall;
   }
+
+  std::optional<WitnessedLogCheck> log_check_;
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, WitnessFileScenarioTest, testing::Values(2, 3),
                          testing::PrintToStringParamName());
@@ -272,6 +274,34 @@ TEST_P(WitnessFileScenarioTest, FilesOfAnIdleGroupDoNotGrowByABlockInEachEpoch) 
   EXPECT_LT(byte_count, close_count * kDiskBlockSize / 4);
 }
 
+// FaultInjector::check_takeover relies on this scope.
+TEST_P(WitnessFileScenarioTest, InterruptedWitnessExitExcusesOnlyItsGroupUntilABackfill) {
+  options_.shape.group_count = 3;
+  start_cluster();
+  log_check_.emplace(get_simulation(), get_monitor());
+  run_for(200ms);
+  crash_nodes({kA});
+  cluster_->set_disabled_nodes({kA});
+  run_for(2s);
+  const GroupId group = get_view().topology.get_group(kA);
+  const NodeId witness = get_view().get_group(kA).witnesses.at(0).node;
+  // No view replaces the witness before its exit begins.
+  for (const NodeId node : cluster_->list_processes()) {
+    isolate_nodes({node});
+  }
+  cluster_->get_operator().send_exit_signal(witness);
+  wait_until("the exit", [&] { return get_monitor().has_unsaved_witness_exit(group); });
+  cut_power({witness});
+  for (GroupId other; other.value < options_.shape.group_count; ++other.value) {
+    EXPECT_EQ(get_monitor().has_unsaved_witness_exit(other), other == group);
+  }
+  cluster_->heal_network();
+  start_nodes({witness});
+  wait_until("the backfill", [&] { return !get_monitor().has_unsaved_witness_exit(group); });
+  EXPECT_TRUE(log_check_.value().is_covered(kA));
+  log_check_.value().disable();
+}
+
 // The rack of A is absent, so the arbitrator is the only witness.
 class SealedWitnessFileScenarioTest : public WitnessFileScenarioTest {
  protected:
@@ -298,8 +328,6 @@ class SealedWitnessFileScenarioTest : public WitnessFileScenarioTest {
     expect_service_with(write);
     EXPECT_EQ(get_view().get_generation(), generation);
   }
-
-  std::optional<WitnessedLogCheck> log_check_;
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, SealedWitnessFileScenarioTest, testing::Values(2),
                          testing::PrintToStringParamName());
