@@ -12,13 +12,26 @@ from harness.cluster import STABLE_VIEW_SETTINGS
 WORKER_COUNT = 3
 
 
-def count_connections(cluster, node_id, other_pid):
-    """Count the connections between a node and another process, by the actor that listened."""
+def list_connections(first_pid, second_pid):
+    """Return the two ports of each connection between the processes."""
     def list_ports(pid):
         return {(connection.laddr.port, connection.raddr.port)
                 for connection in psutil.Process(pid).connections("tcp") if connection.raddr}
 
-    ports = list_ports(cluster.get_pid(node_id)) & {pair[::-1] for pair in list_ports(other_pid)}
+    return list_ports(first_pid) & {pair[::-1] for pair in list_ports(second_pid)}
+
+
+def count_connections_by_worker(cluster, *node_ids):
+    """Count the connections between two nodes, by the port of the worker that listened."""
+    worker_ports = {cluster.get_port(node) + 1 + index
+                    for node in node_ids for index in range(WORKER_COUNT)}
+    return collections.Counter(port for pair in list_connections(*map(cluster.get_pid, node_ids))
+                               for port in pair if port in worker_ports)
+
+
+def count_connections(cluster, node_id, other_pid):
+    """Count the connections between a node and another process, by the actor that listened."""
+    ports = list_connections(cluster.get_pid(node_id), other_pid)
     actors = {cluster.get_port(node) + actor_index: actor_index
               for node in cluster.node_ids for actor_index in range(WORKER_COUNT + 1)}
     return collections.Counter("worker" if actors.get(local, actors.get(remote)) else "control"
@@ -35,7 +48,12 @@ def test_only_replicas_connect_to_workers(start_cluster, uses_tls):
     assert run_workload(cluster, 1000, 1, "--workload", "charging")["error_count"] == 0
     assert cluster.sum_metric("channel_segments_total") > 1000
     assert count_connections(cluster, 1, cluster.get_pid(2))["worker"] == WORKER_COUNT
-    assert count_connections(cluster, 2, cluster.get_pid(4))["worker"] == 0
+    # A control thread connects to a worker whose write guard has probed it, after 10 ms of silence.
+    counts = count_connections_by_worker(cluster, 2, 4)
+    nodes = cluster.get_status("--metrics")["nodes"]
+    probe_count = sum(nodes[node_id - 1]["metrics"].get("guard_control_probes_total", 0)
+                      for node_id in (2, 4))
+    assert len(counts) <= probe_count and set(counts.values()) <= {1}
     verify_database(cluster)
 
 

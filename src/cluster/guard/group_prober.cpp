@@ -23,6 +23,8 @@ GroupProber::GroupProber(const ActorContext& context)
     : context_(context),
       round_counter_(context.metrics.get_counter(
           "guard_rounds_total", "Rounds in which a worker has probed the other groups")),
+      control_probe_counter_(context.metrics.get_counter(
+          "guard_control_probes_total", "Probes of a control thread, after a worker's silence")),
       started_round_(get_initial_guard_number(context)) {
   progress_.fill({started_round_, started_round_});
 }
@@ -326,6 +328,9 @@ void GroupProber::open_window(std::vector<Target>& targets, Endpoint sender, Gua
 }
 
 void GroupProber::send_probe(Target& target, TimePoint now, bool resets_link) {
+  if (target.thread.actor_index == kControlActor) [[unlikely]] {
+    control_probe_counter_.add();
+  }
   if (resets_link) {
     context_.transport.reset_link(target.thread);
   }

@@ -99,6 +99,7 @@ class GroupProber {
 
   ActorContext context_;
   Metric& round_counter_;
+  Metric& control_probe_counter_;
 
   // These follow from the view.
   ViewNumber view_;
