@@ -125,9 +125,11 @@ def test_cluster_opens_tables_outcomes_and_users(start_cluster, release, finaliz
 
 
 @pytest.mark.parametrize("release", NODE_COUNTS)
-def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_cluster, release):
+@pytest.mark.parametrize("finalizes", [False, True])
+def test_upgraded_cluster_survives_a_crash_a_replacement_and_checkpoints(start_cluster, release,
+                                                                         finalizes):
     cluster = start_from_archive(start_cluster, f"release_{release}", NODE_COUNTS[release],
-                                 settings={"durability.checkpoint_interval": "2s"})
+                                 finalizes, settings={"durability.checkpoint_interval": "2s"})
     expected = read_expected_values(cluster.directory)
     released_checkpoints = list(cluster.get_data_directory(1).glob("checkpoint-*"))
 
