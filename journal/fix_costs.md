@@ -201,3 +201,23 @@ The run with 1,081 ms had a longest latency of 2.7 s. Its logs were not kept, an
 | Service within 10 s of a site's loss, losing at most 1 or 3 s | Met at 125,000 tx/s on one machine ([automatic_failover.md](automatic_failover.md)) |
 | Maintenance fails no request | Unmeasured at this rate. Columns cannot be dropped or renamed online |
 | Each usage record is delivered once | Met in the checked histories ([independent_check.md](independent_check.md)) |
+
+## The first fixes of 0.6.0
+
+32 cores, profile-guided builds, 24 nodes, three alternating runs: `scripts/benchmark.sh --workload W --rate 250000 --runs 1 --duration 10`,
+`scripts/benchmark_faults.sh --workload charging --scenario kill_node:1 pause_node:1 --subscribers 1000000 --hold 2`, and
+`scripts/benchmark_functions.sh --systems tessdb --duration 5 --runs 1 --scale 2`. `bench verify` passed each time, and the faults caused no error. The fixes were not timed one by one.
+
+| | 68478ebf | 6e79fea2 |
+|---|---|---|
+| Worst p99, `telco`, ms | 1.44, 1.32, 1.32 | 1.50, 1.32, 1.41 |
+| `charging` | 2.32, 2.64, 2.26 | 2.34, 2.56, 2.90 |
+| Stall of a kill under `charging`, ms | 51, 49, 62 | 38, 49, 54 |
+| Stall of a pause | 63, 55, 54 | 68, **161**, 57 |
+| Functions on all accounts, 1,000 calls/s | 48.5, 50.1, 55.8 | 51.8, 49.2, 49.6 |
+| In blocks | 17.6, 17.0, 18.9 | 17.5, 17.3, 17.5 |
+| As one statement | 42.6, 44.6, 46.1 | 47.8, 45.6, 43.2 |
+
+The 161 ms were not traced. In all three pairs, more requests of other groups were late during the faults: 0.38 to 0.86% against 0.17 to 0.35% for the kill, and 0.92 to 2.29% against
+0.67 to 1.13% for the pause. The kill hits the leader, after which [LIN5](bugs/LIN5.md) needs all nodes for a commit, but that was not shown to be the cause.
+Not timed: overload, bulk loads, large statements, `FOR UPDATE`, advisory locks, and a cluster with an absent rack.
