@@ -46,6 +46,9 @@ CREATE FUNCTION count_wallets() RETURNS int LANGUAGE sql AS 'SELECT count(*)::in
      "INSERT INTO wallet (id, note) VALUES (20, count_wallets()), (20, count_wallets())",
      "INSERT INTO wallet (id) VALUES (21), (22) RETURNING count_wallets()"],
     ["SELECT count(*) FROM wallet w, LATERAL pay(w.id) p JOIN kind k ON length(k.name) = p",
+     "SELECT p FROM wallet w, LATERAL pay(w.id) p, unnest(ARRAY[2]) n WHERE w.id = n",
+     "SELECT p FROM wallet w, LATERAL pay(w.id) p, (VALUES (2)) v (n) WHERE w.id = n",
+     "SELECT p FROM wallet w, LATERAL pay(w.id) p JOIN kind k ON k.id = 2 WHERE w.id = k.id",
      "SELECT count(*) FROM kind k, LATERAL pay(k.id), wallet w WHERE w.kind = k.id AND k.id = 1",
      "SELECT id FROM (SELECT id, pay(id), count(*) OVER () FROM wallet) s WHERE id = 2",
      "UPDATE wallet SET due = get_due(id) + (SELECT max(due) FROM wallet w "

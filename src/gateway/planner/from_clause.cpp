@@ -338,11 +338,33 @@ int FromClause::rank_volatile_call(const Item& item, SourceSet known_sources) co
   return waits_for_source ? -1 : kQueryResultRank;
 }
 
-// Otherwise the call would be repeated for each row of `item`.
+// Otherwise the call would be repeated for each row of `item`. That may still come first if it has
+// at most one row, or selects the rows of a table before the call, which would otherwise be
+// scanned.
 bool FromClause::waits_for_volatile_call(const Item& item, SourceSet known_sources) const {
-  return std::ranges::any_of(items_, [&](const Item& other) {
+  const auto call = std::ranges::find_if(items_, [&](const Item& other) {
     return other.bit < item.bit && (other.bit & known_sources) == 0 && other.source.is_lateral &&
            other.source.call->has_effect;
+  });
+  if (call == items_.end()) {
+    return false;
+  }
+  if (item.builder) {
+    const AccessPath path = choose_path(item, known_sources);
+    if (!path.has_key()) {
+      return true;
+    }
+    if (!path.has_several_keys() &&
+        (path.kind == KeyKind::kPrimary || path.kind == KeyKind::kUnique)) {
+      return false;
+    }
+  } else if (item.source.is_lateral) {
+    return true;
+  }
+  return std::ranges::none_of(items_, [&](const Item& other) {
+    return other.bit < call->bit && (other.bit & known_sources) == 0 && other.builder &&
+           !choose_path(other, known_sources).has_key() &&
+           choose_path(other, known_sources | item.bit).has_key();
   });
 }
 
