@@ -358,13 +358,16 @@ bool RunningTransaction::admit_at_home() {
     return true;
   }
   const ExecuteRequest& request = get_fields();
+  // The prepares of a catalog change can be the backlog, so it then passes as the oldest write.
+  const bool needs_all_locks = request_.changes_catalog() && get_attempt().has_locking_steps();
+  const TransactionAge age =
+      needs_all_locks ? TransactionAge{std::numeric_limits<std::int64_t>::min()} : age_;
   if (request.identity &&
       !finish_unless_admitted(outcomes_.admit_write(get_requesters(), *request.identity,
-                                                    request.last_seen_epoch, &age_))) {
+                                                    request.last_seen_epoch, &age))) {
     return false;
   }
   const PrepareTable& prepares = primary_.state.get_prepare_table();
-  const bool needs_all_locks = request_.changes_catalog() && get_attempt().has_locking_steps();
   if (prepares.is_catalog_locked() || (needs_all_locks && !prepares.empty())) {
     wait_for_key(kCatalogKey);
     return false;

@@ -91,6 +91,13 @@ void decline_step(WorkerEnvironment& environment, const ParticipantRequest& step
   environment.send_message(step.coordinator, Vote{step.id, step.kind, kind});
 }
 
+// A catalog change needs every worker at once, and its own prepares can be the backlog that would
+// refuse its remaining ones. Its home has admitted it, and the PrepareBudget bounds a large one.
+static bool admit_prepare(WorkerEnvironment& environment, const ParticipantRequest& step) {
+  return (!step.catalog_change.empty() && environment.epochs.write_refusal.is_ok()) ||
+         environment.admit_remote_write(step.age);
+}
+
 void Participant::handle_step(const ParticipantRequest& step) {
   LocalWork work{.partition = primary_.id, .read_set = step.read_set, .budget = step.budget};
   work.is_migration = step.is_migration;
@@ -107,8 +114,7 @@ void Participant::handle_step(const ParticipantRequest& step) {
   }
   if (step.kind == StepKind::kProbe) {
     primary_.replies.queue_message(step.coordinator, Vote{step.id, step.kind});
-  } else if (step.kind == StepKind::kPrepare &&
-             !primary_.environment.admit_remote_write(step.age)) {
+  } else if (step.kind == StepKind::kPrepare && !admit_prepare(primary_.environment, step)) {
     const Status& refusal = primary_.environment.write_admission.get_refusal();
     primary_.environment.send_message(step.coordinator, Vote{.id = step.id,
                                                              .step_kind = step.kind,
