@@ -1,7 +1,12 @@
-# KB2: an old copy of both the mirror and the directory can pass for current (open)
+# KB2: an old copy of both the mirror and the directory could pass for current (fixed)
 
 - **Found by:** a tester of the first mirror (a model). See [process_crash](../process_crash.md).
-- **What remains:** the files of `/dev/shm` are overwritten in place within 250 ms of their copy, and the directory is rolled back as far. `tests/reproductions/restarts/kb02_recent_copy_of_mirror_passes_for_current.py` shows it, and is expected to fail: about 90 acknowledged commits are lost without a cluster recovery.
-- **Considered, not built:** a flag around each update of the mirror, which would allow a tolerance of 0 outside it. The store of that flag can itself fault, after swapping or NUMA balancing, and so set the change time.
-  A kill at that moment would invalidate a good mirror, in a case that P1 covers. Nothing promises that a restored `/dev/shm` works.
-- **Considered, not built:** a checksum of the records. It would cost the main job a second pass over its log, and the change time already reveals a write of another process.
+- **Symptom:** the files of `/dev/shm` were overwritten in place within 250 ms of their copy, and the directory was as old. About 90 acknowledged commits were lost without a cluster recovery.
+- **Cause:** the check of the change time tolerates 250 ms, for a writer that is killed between a change and its stamp. A copy taken during a resize passed at any age.
+- **Fix:** the header has a robust futex (`ExitMark`), which the kernel marks when the process ends. Only contents with that mark, or those of a closed file, get the tolerance. A copy from before the end lacks the mark, and one from after it is current.
+  A thread of its own has the kernel's list, because files are opened and closed on any thread. The list and the marks are in locked shared pages, so neither the OOM killer nor swapping prevents the mark.
+- **Considered, not built:** a flag around each update of the mirror. The store of that flag can itself fault, and so set the change time; a kill at that moment would invalidate a good mirror.
+  A checksum of the records would cost a second pass over the log, and a copy has a valid one. `pthread` robust mutexes must be released by their own thread.
+- **Limits:** the earlier rule applies where no page can be locked, and to a file that has [overflowed](KB1.md).
+- **Cost:** one sleeping thread in each process, and one `mlock` for each new file.
+- **Tests:** `ExitMarkTest` and `PosixFileSystemTest.SharedMemoryRejectsARecentCopyFromBeforeTheEndOfItsWriter`. The script of KB2 passed, and was removed because it needs to finish within 250 ms.

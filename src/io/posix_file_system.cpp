@@ -19,7 +19,7 @@ class PosixFileSystem final : public FileSystem {
                   const struct stat& attributes)
       : directory_(std::move(directory)),
         path_(std::move(path)),
-        shared_memory_(open_shared_memory(attributes)) {}
+        shared_memory_(open_shared_memory(path_, attributes)) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
     const std::string path = path_ / name;

@@ -104,6 +104,25 @@ TEST_F(PosixFileSystemTest, SharedMemoryAcceptsAFileWhoseWriterEndedDuringAResiz
   EXPECT_TRUE(shared_memory.remove_file("mapped").is_ok());
 }
 
+TEST_F(PosixFileSystemTest, SharedMemoryRejectsARecentCopyFromBeforeTheEndOfItsWriter) {
+  FileSystem& shared_memory = *file_system_->get_shared_memory();
+  struct stat directory {};
+  ASSERT_EQ(stat(directory_.c_str(), &directory), 0);
+  const std::string path =
+      fmt::format("/dev/shm/tessdb-{}-{}.log", directory.st_dev, directory.st_ino);
+  std::unique_ptr<File> file = *shared_memory.open_file("log", {.create = true});
+  ASSERT_TRUE(file->write_at(0, "old").is_ok());
+  std::string copy(std::filesystem::file_size(path), '\0');
+  std::ifstream(path).read(copy.data(), std::ssize(copy));
+  copy[36] ^= 1;  // ExitMark::owner_process: the writer was another process.
+  ASSERT_TRUE(file->write_at(0, "new").is_ok());
+  file.reset();
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // The resolution of change times.
+  std::ofstream(path) << copy;
+  EXPECT_EQ(shared_memory.open_file("log", {}).get_code(), ErrorCode::kCorruption);
+  EXPECT_TRUE(shared_memory.remove_file("log").is_ok());
+}
+
 TEST_F(PosixFileSystemTest, CreatesRenamesAndRemovesFiles) {
   EXPECT_EQ(file_system_->open_file("a", {}).get_code(), ErrorCode::kNotFound);
   for (const char* name : {"c", "a", "b"}) {

@@ -3,7 +3,6 @@
 Another program fills /dev/shm, and the load then starts, so the mirrors cannot grow. Commits
 continue. Both nodes get SIGKILL and start again. Control: /dev/shm has free space.
 """
-# Known issue: expected to fail.
 
 import contextlib
 import time
