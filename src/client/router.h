@@ -3,9 +3,9 @@
 #include <deque>
 #include <vector>
 
-#include "client/send_window.h"
 #include "client/view_tracker.h"
 #include "common/overload_detector.h"
+#include "common/send_window.h"
 #include "protocol/client_messages.h"
 
 namespace tessdb {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 #include "common/time.h"
 
 namespace tessdb {
@@ -9,8 +11,9 @@ namespace tessdb {
 //
 // The backlog of a pause shrinks once its queue is served, and that of clients with a fixed number
 // of requests is constant, so both may wait. A delay that keeps growing while the queue is served
-// is an overload. Its bottleneck moves between the workers, so all queues then hold only
-// kTargetDelay of arrivals, and are empty soon after it ends.
+// is an overload, if it grows fast or reaches seconds. A smaller excess, such as that of a slow
+// worker until its primaries move, is only delayed. The bottleneck of an overload moves between the
+// workers, so all queues then hold only kTargetDelay of arrivals, and are empty soon after it ends.
 class OverloadDetector {
  public:
   static constexpr Duration kTargetDelay = 50ms;
@@ -23,6 +26,7 @@ class OverloadDetector {
     Duration period_delay{};
     Duration previous_period_delay{};
     int growing_period_count = 0;
+    int steep_period_count = 0;
   };
 
   // Call for each entry that leaves `queue`, with the time for which it has waited.
@@ -32,8 +36,16 @@ class OverloadDetector {
   [[nodiscard]] bool should_refuse_arrival(const QueueHistory& queue, TimePoint now);
 
  private:
+  // Returns true if the delay of `queue` shows an overload.
+  static bool record_delay(QueueHistory& queue, Duration delay, Duration service_gap);
+  // Ends an overload in which few entries are refused, because their queues may absorb them.
+  void check_refused_share(TimePoint now);
+
   TimePoint overload_end_ = TimePoint::min();
   TimePoint last_refusal_time_;
+  TimePoint count_start_time_;
+  std::uint64_t served_count_ = 0;
+  std::uint64_t refused_count_ = 0;
 };
 
 }  // namespace tessdb

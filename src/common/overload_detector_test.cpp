@@ -39,7 +39,7 @@ TEST_F(OverloadDetectorTest, GrowingDelayIsCutToTheTargetUntilTheOverloadEnds) {
   EXPECT_GT(serve_queue(200ms, 1s, 1100ms), 0);
   for (int count = 0; count < 100; ++count) {
     EXPECT_EQ(serve_queue(100ms, 0ms, OverloadDetector::kTargetDelay), 0);
-    EXPECT_EQ(serve_queue(1ms, 2 * OverloadDetector::kTargetDelay, {}), 1);
+    EXPECT_EQ(serve_queue(40ms, 200ms, 100ms), 40);
   }
   OverloadDetector::QueueHistory other_queue;
   EXPECT_FALSE(detector_.should_refuse_arrival(other_queue, now_));
@@ -48,6 +48,20 @@ TEST_F(OverloadDetectorTest, GrowingDelayIsCutToTheTargetUntilTheOverloadEnds) {
   EXPECT_EQ(serve_queue(1s, 0ms, 0ms), 0);
   EXPECT_FALSE(detector_.should_refuse_arrival(queue_, now_));
   EXPECT_EQ(serve_queue(1s, 1s, 0ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, SmallExcessIsDelayedUntilItsDelayReachesSeconds) {
+  EXPECT_EQ(serve_queue(8s, 0s, 1900ms), 0);
+  EXPECT_GT(serve_queue(1s, 1900ms, 2200ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, FewLateEntriesDoNotProlongAnOverload) {
+  EXPECT_GT(serve_queue(3s, 0s, 1500ms), 0);
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_EQ(serve_queue(90ms, 0ms, 0ms), 0);
+    const int refusal_count = serve_queue(10ms, 100ms, 60ms);
+    EXPECT_TRUE(index < 20 || refusal_count == 0) << index;
+  }
 }
 
 TEST_F(OverloadDetectorTest, PausesDoNotProlongAnOverload) {

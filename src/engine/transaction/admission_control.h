@@ -1,41 +1,42 @@
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "common/overload_detector.h"
+#include "engine/transaction/admission_window.h"
 #include "protocol/actor.h"
 #include "protocol/view.h"
 
 namespace tessdb {
+
+// The receiver and the class of a step or a handoff.
+struct AdmissionTarget {
+  PartitionId partition;
+  TrafficClass traffic_class = TrafficClass::kNormal;
+};
 
 // A transaction that holds no lock and waits to send a step or a handoff to `target`. Its
 // destruction removes it from the queue.
 struct AdmissionWaiter
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   PartitionId home;
-  PartitionId target;
+  AdmissionTarget target;
   std::uint64_t transaction_number = 0;
   TimePoint start_time;
 };
 
-// Bounds the steps and handoffs that one worker has outstanding, in all and at each other worker.
-// While the total is at its limit, new requests stay in their connections. While only one worker is
-// slow, the transactions that need it wait here. Neither holds a lock or an epoch.
+// Bounds the steps and handoffs that one worker has outstanding, in all and, by an AdmissionWindow
+// for each class, at each other worker. While the total of normal ones is at its limit, new
+// requests stay in their connections. While only one worker is slow, or only bulk traffic is in
+// excess, the transactions concerned wait here. Neither holds a lock or an epoch.
 //
-// A window is a constant plus the number of answers in the last target delay. By Little's law it
-// is never full while answers take less than that delay, and otherwise keeps the other workers busy
-// with a backlog of that length. The constant makes the senders converge on equal shares.
-//
-// The target has two parts. The *queue delay* is `target_queue_delay`, or less for a worker that
-// gets many answers. The *transit delay* is what no backlog causes: the network, the backups, and
-// hosts that withhold a core. It is learned from the answers between workers that have idle time,
-// and fades while either is saturated.
+// The windows' queue delay is `target_queue_delay`, or less for a worker that gets many answers.
 class AdmissionControl {
-  struct Window;
+  struct Queue;
 
  public:
   // Counts toward a window until it is answered or destroyed. The default value counts nowhere.
@@ -43,22 +44,36 @@ class AdmissionControl {
    public:
     Permit() = default;
 
+    // For a step that was sent at `send_time`, and whose answer is no longer awaited.
+    void abandon_step(TimePoint send_time) {
+      if (queue_) {
+        queue_->window.add_abandoned_step(send_time);
+        queue_.reset();
+      }
+    }
+    // For a step that the receiver has declined, which shows no completed work.
+    void record_decline(TimePoint send_time) const {
+      if (queue_) {
+        queue_->window.record_progress(send_time);
+      }
+    }
+
    private:
     friend class AdmissionControl;
 
     struct Release {
-      void operator()(Window* window) const {
-        --window->outstanding_count;
-        --*window->total_outstanding_count;
+      void operator()(Queue* queue) const {
+        queue->window.remove_step();
+        --queue->totals.outstanding_count;
       }
     };
 
-    explicit Permit(Window& window) : window_(&window) {
-      ++window.outstanding_count;
-      ++*window.total_outstanding_count;
+    explicit Permit(Queue& queue) : queue_(&queue) {
+      queue.window.add_step();
+      ++queue.totals.outstanding_count;
     }
 
-    std::unique_ptr<Window, Release> window_;
+    std::unique_ptr<Queue, Release> queue_;
   };
 
   // `context` must outlive this object, and this object its permits.
@@ -77,77 +92,94 @@ class AdmissionControl {
   [[nodiscard]] bool has_idle_time() const { return has_idle_time_; }
   // Returns the mean time until `partition` answers, while neither worker is saturated.
   [[nodiscard]] Duration get_transit_delay(PartitionId partition) const {
-    return window_by_partition_[partition.value]->transit_delay;
+    return get_queue({partition}).window.get_transit_delay();
   }
 
   // Returns false while the worker should read no further request. A stalled worker does not count,
   // so it never stops the transactions that do not need it.
   [[nodiscard]] bool accepts_requests(TimePoint now) const;
-  // Returns true if a new transaction may send to `partition` without waiting.
-  [[nodiscard]] bool is_open(PartitionId partition) const {
-    const Window& window = *window_by_partition_[partition.value];
-    return window.waiters.empty() && has_capacity(window);
+  // Returns true if a new transaction may send to `target` without waiting.
+  [[nodiscard]] bool is_open(const AdmissionTarget& target) const {
+    if (target.traffic_class == TrafficClass::kQueued) [[unlikely]] {
+      return true;
+    }
+    const Queue& queue = get_queue(target);
+    return queue.waiters.empty() && queue.window.has_capacity();
   }
-  [[nodiscard]] bool may_have_waiters() const { return may_have_waiters_; }
+  // Returns true if a transaction that has waited for `previous` must wait for `target` too. It
+  // waits only once, unless it would otherwise pass the queue of a slow worker.
+  [[nodiscard]] bool must_wait_again(const AdmissionTarget& previous, const AdmissionTarget& target,
+                                     TimePoint now) const {
+    return !is_open(target) && get_queue(target).window.is_slow(now) &&
+           !get_queue(previous).window.is_slow(now);
+  }
+  // Concerns the normal class.
+  [[nodiscard]] bool may_have_waiters() const { return totals_.front().may_have_waiters; }
   // Succeeds even if the window is full.
-  Permit acquire_permit(PartitionId partition) {
-    return Permit(*window_by_partition_[partition.value]);
+  Permit acquire_permit(const AdmissionTarget& target) {
+    return target.traffic_class == TrafficClass::kQueued ? Permit() : Permit(get_queue(target));
   }
-  // `has_idle_time` is that of the permit's worker, or absent if another worker has answered for
-  // it.
-  void record_answer(Permit permit, TimePoint send_time, std::optional<bool> has_idle_time,
-                     TimePoint now);
+  // `answer.has_idle_time` concerns only the permit's worker.
+  void record_answer(Permit permit, AdmissionWindow::Answer answer, TimePoint now);
 
   void add_waiter(AdmissionWaiter& waiter);
   // Removes each waiter whose window has capacity, and calls resume(waiter, is_admitted). That
   // either acquires a permit for the waiter's target or refuses the transaction.
   template <typename Resume>
   void resume_waiters(TimePoint now, Resume&& resume) {
-    if (!std::exchange(may_have_waiters_, false)) [[likely]] {
-      return;
-    }
-    for (auto& [endpoint, window] : windows_) {
-      while (!window.waiters.empty() && has_capacity(window)) {
-        const AdmissionWaiter& waiter = window.waiters.front();
-        window.waiters.pop_front();
-        resume(waiter, !overload_.should_refuse(window.history, now - waiter.start_time, now));
+    for (std::size_t index = 0; index < kWindowClassCount; ++index) {
+      ClassTotals& totals = totals_[index];
+      if (!std::exchange(totals.may_have_waiters, false)) [[likely]] {
+        continue;
       }
-      may_have_waiters_ |= !window.waiters.empty();
+      for (auto& [endpoint, queues] : queues_) {
+        auto& [window, queue_totals, waiters, history] = queues[index];
+        while (!waiters.empty() && window.has_capacity()) {
+          const AdmissionWaiter& waiter = waiters.front();
+          waiters.pop_front();
+          resume(waiter, !totals.overload.should_refuse(history, now - waiter.start_time, now));
+        }
+        totals.may_have_waiters |= !waiters.empty();
+      }
     }
   }
 
  private:
   static constexpr Duration kUtilizationPeriod = 20ms;
+  static constexpr std::size_t kWindowClassCount = 2;  // kNormal and kBulk.
 
   using WaiterList =
       boost::intrusive::list<AdmissionWaiter, boost::intrusive::constant_time_size<false>>;
 
-  struct Window {
-    std::uint32_t* total_outstanding_count = nullptr;
+  struct ClassTotals {
     std::uint32_t outstanding_count = 0;
-    double recent_answer_count = 0;  // As of `last_answer_time`, so a pause does not lower it.
-    TimePoint last_answer_time;
-    Duration shortest_round_trip = Duration::max();
-    Duration transit_delay{};
-    Duration target_delay{};
-    WaiterList waiters;
-    OverloadDetector::QueueHistory history;
+    bool may_have_waiters = false;
+    OverloadDetector overload;
   };
 
+  struct Queue {
+    AdmissionWindow window;
+    ClassTotals& totals;
+    WaiterList waiters{};
+    OverloadDetector::QueueHistory history{};
+  };
+
+  using WorkerQueues = std::array<Queue, kWindowClassCount>;
+
   void finish_utilization_period(TimePoint now);
-  [[nodiscard]] bool has_capacity(const Window& window) const {
-    return window.outstanding_count < min_window_size_ + window.recent_answer_count;
+  WorkerQueues& find_or_add_queues(Endpoint worker);
+  [[nodiscard]] Queue& get_queue(const AdmissionTarget& target) const {
+    return (*queues_by_partition_[target.partition.value])[static_cast<std::size_t>(
+        target.traffic_class)];
   }
 
   const ActorContext& context_;
-  std::map<Endpoint, Window> windows_;  // Never erased, because permits point into it.
-  std::vector<Window*> window_by_partition_;
-  std::uint32_t min_window_size_ = 1;
-  std::uint32_t total_outstanding_count_ = 0;
-  OverloadDetector overload_;
-  bool may_have_waiters_ = false;
+  AdmissionWindow::Limits limits_{.queue_delay = context_.config.transaction.target_queue_delay};
+  std::array<ClassTotals, kWindowClassCount> totals_;
+  std::map<Endpoint, WorkerQueues> queues_;  // Never erased, because permits point into it.
+  std::vector<WorkerQueues*> queues_by_partition_;
+  double mean_allowance_share_ = 1;  // Of the normal windows.
   bool has_idle_time_ = false;
-  Duration queue_delay_ = context_.config.transaction.target_queue_delay;
   std::uint32_t period_answer_count_ = 0;  // Since `utilization_start_time_`.
   TimePoint utilization_start_time_ = TimePoint::min();
   Duration initial_busy_time_{};  // At `utilization_start_time_`.

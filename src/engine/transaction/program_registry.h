@@ -9,6 +9,7 @@
 
 #include "engine/program/compiled_program.h"
 #include "engine/transaction/required_grants.h"
+#include "engine/transaction/traffic_class.h"
 #include "protocol/actor.h"
 #include "protocol/client_messages.h"
 
@@ -24,6 +25,7 @@ struct InternedProgram
   std::uint32_t registration_count = 0;
   HiddenWrites hidden_writes = HiddenWrites::kNone;
   RequiredGrants required_grants;  // GrantChecker computes them at their first use.
+  TransferSizeMeter transfer_size;
 };
 
 using ProgramPointer = boost::intrusive_ptr<InternedProgram>;

@@ -3,6 +3,13 @@
 #include "common/errors.h"
 
 namespace tessdb {
+namespace {
+
+std::size_t count_bulk_bytes(std::size_t frame_size) {
+  return frame_size > kMaxNormalTrafficSize ? frame_size : 0;
+}
+
+}  // namespace
 
 void ReplyQueue::release_confirmed_messages() {
   const Barrier confirmed_barrier = log_.get_confirmed_barrier();
@@ -21,6 +28,7 @@ void ReplyQueue::release_confirmed_messages() {
       send_entry(header, frame);
     }
     frame_offset += header.frame_size;
+    bulk_entry_bytes_ -= count_bulk_bytes(header.frame_size);
   }
   if (frame_offset > 0) {
     headers_.pop_front(headers_.size() - headers.size());
@@ -85,7 +93,11 @@ void ReplyQueue::release_held_replies() {
   }
 }
 
-void ReplyQueue::record_large_entry(const EntryHeader& header) {
+void ReplyQueue::record_bulk_entry(const EntryHeader& header) {
+  bulk_entry_bytes_ += header.frame_size;
+  if (header.frame_size <= kMaxSmallMessageSize) {
+    return;
+  }
   if (!header.is_client_reply) {
     large_messages_.emplace_back(header.barrier, header.frame_size);
     large_message_bytes_ += header.frame_size;
@@ -107,6 +119,7 @@ void ReplyQueue::interrupt_requests(const Status& status) {
     const ByteView frame = remaining_frames.read_bytes(header.frame_size);
     if (header.is_client_reply) {
       refuse_entry(header, frame, status);
+      bulk_entry_bytes_ -= count_bulk_bytes(header.frame_size);
     } else {
       headers_.get_tail().append(header_bytes);
       frames_.get_tail().append(frame);

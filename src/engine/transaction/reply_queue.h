@@ -86,6 +86,13 @@ class ReplyQueue {
     return get_queued_bytes() - large_entry_size_ -
            std::min(large_message_bytes_, kMaxNodePayloadSize);
   }
+  // Likewise, but also omits bulk entries up to the size at which steps are declined.
+  [[nodiscard]] std::size_t get_normal_backlog_bytes() const {
+    const std::size_t backlog_bytes = get_backlog_bytes();
+    const std::size_t max_omitted_bytes = 2 * environment_.settings.pending_reply_bytes;
+    return std::max(get_queued_bytes() - bulk_entry_bytes_,
+                    backlog_bytes - std::min(backlog_bytes, max_omitted_bytes));
+  }
 
  private:
   static constexpr std::size_t kPrefetchedSize = 512;
@@ -134,8 +141,8 @@ class ReplyQueue {
     if (may_relay) {
       header.relay = log_.relay_frame(header.receiver, {tail.data() + offset, header.frame_size});
     }
-    if (header.frame_size > kMaxSmallMessageSize) [[unlikely]] {
-      record_large_entry(header);
+    if (header.frame_size > kMaxNormalTrafficSize) [[unlikely]] {
+      record_bulk_entry(header);
     }
   }
   // Sets the last field of the last frame in `frames`.
@@ -143,7 +150,7 @@ class ReplyQueue {
     store_unaligned(frames.data() + frames.size() - sizeof(ViewNumber),
                     environment_.view_dependencies->get_last_view());
   }
-  void record_large_entry(const EntryHeader& header);
+  void record_bulk_entry(const EntryHeader& header);
   void add_durable_entry(DurableReply entry);
   void send_entry(const EntryHeader& header, ByteView frame);
   void refuse_entry(const EntryHeader& header, ByteView frame, const Status& status);
@@ -162,6 +169,7 @@ class ReplyQueue {
   // The confirmed replies that wait for the ReleaseCondition: each EntryHeader is followed by its
   // frame.
   ByteQueue guarded_replies_;
+  std::size_t bulk_entry_bytes_ = 0;  // Of those in `frames_`.
   std::size_t large_entry_size_ = 0;  // Of one queued frame, or 0.
   Destination large_entry_;
   std::deque<std::pair<Barrier, std::size_t>> large_messages_;  // To workers, with their sizes.

@@ -96,7 +96,10 @@ bool RequestBatch::bind_simple_request(const QueuedRequest& queued, BoundProgram
 }
 
 bool RequestBatch::check_backlog(const QueuedRequest& queued) {
-  const std::size_t reply_bytes = primary_.replies.get_backlog_bytes();
+  std::size_t reply_bytes = primary_.replies.get_backlog_bytes();
+  if (queued.program->transfer_size.get_traffic_class() == TrafficClass::kNormal) [[likely]] {
+    reply_bytes = std::min(reply_bytes, primary_.replies.get_normal_backlog_bytes());
+  }
   const bool is_admitted =
       is_below_limit(reply_bytes, primary_.environment.settings.pending_reply_bytes,
                      queued.request) &&
@@ -148,6 +151,7 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
     request_class = RequestClass::kMedium;
     return false;
   }
+  queued.program->transfer_size.record_size(output.results.size());
   Buffer& read_set = primary_.scratch.read_set;
   read_set.clear();
   if ((queued.request.flags & kReturnReadSetFlag) != 0) {

@@ -1,13 +1,18 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
+#include "common/send_window.h"
 #include "engine/transaction/worker_environment.h"
 
 namespace tessdb {
 
 // Sends clients' requests on to their primary, under request IDs of its own, and relays the
 // answers. It interrupts a request whose answer can no longer be expected.
+//
+// Clients also use it when a primary is merely slow. Its links carry steps and logs too, so a
+// SendWindow bounds the requests in each by what the primary reads. The others wait here.
 class RequestForwarder {
  public:
   explicit RequestForwarder(WorkerEnvironment& environment);
@@ -15,7 +20,7 @@ class RequestForwarder {
   // `payload` starts with `header`. Precondition: the worker has a view.
   void forward_request(const Requester& requester, const RequestHeader& header, MessageType type,
                        ByteView payload);
-  // Ignores a message that answers no forwarded request.
+  // Ignores a message that answers neither a forwarded request nor a Ping.
   void relay_answer(const Message& message);
 
   void handle_link_failure(Endpoint peer);
@@ -25,6 +30,9 @@ class RequestForwarder {
   TimePoint poll();
 
  private:
+  // Nothing is known about the primary at first, except that a client does not hear from it.
+  static constexpr std::uint32_t kMinWindowSize = 8;
+
   struct ForwardedRequest {
     Requester requester;
     PartitionId partition;
@@ -32,14 +40,31 @@ class RequestForwarder {
     TimePoint deadline;
   };
 
-  // Sends `payload` with its leading request ID replaced.
-  void send_with_id(Endpoint receiver, MessageType type, RequestId request_id, ByteView payload);
+  struct WaitingRequest : ForwardedRequest {
+    TimePoint refusal_time;
+    MessageType type{};
+    std::string body;  // What follows the RequestHeader.
+  };
+
+  struct PrimaryLink {
+    SendWindow window{kMinWindowSize, kMinWindowSize};
+    std::deque<WaitingRequest> waiters;
+    std::size_t waiter_bytes = 0;
+    std::uint32_t unanswered_count = 0;
+  };
+
+  void send_request(PrimaryLink& link, const ForwardedRequest& request, MessageType type,
+                    ByteView body);
+  // Sends the waiters that fit into the window, and refuses those that have waited too long.
+  void resume_waiters(PrimaryLink& link);
+  void refuse_unsent_request(const Requester& requester, const Status& status);
   template <typename Predicate>
   void interrupt_requests_if(const Status& status, Predicate&& is_interrupted);
 
   WorkerEnvironment& environment_;
   RequestId next_request_id_;  // Starts at random, because an answer may reach a restarted process.
   std::map<RequestId, ForwardedRequest> requests_;
+  std::map<Endpoint, PrimaryLink> links_;  // Has the primary of each of `requests_`.
   TimePoint next_sweep_time_ = TimePoint::min();
 };
 

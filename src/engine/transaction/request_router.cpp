@@ -74,7 +74,9 @@ void RequestRouter::handle_message(const Message& message) {
       transport.send(message.sender, TermConfirmation{request.ticket});
     });
   } else if (message.type == Ping::kType) {
-    pinging_clients_.insert(message.sender);
+    if (message.sender.is_client()) {
+      pinging_clients_.insert(message.sender);
+    }
     // A worker that waits for another one pauses its clients, although it has idle time.
     constexpr Duration kBacklogMemory = 250ms;
     transport.send(message.sender, Pong{environment_.admission.has_idle_time() &&

@@ -8,6 +8,13 @@ namespace tessdb {
 
 void Attempt::clear() {
   constexpr std::size_t kMaxKeptSize = 4 * kKiB;
+  if (has_pending_votes()) [[unlikely]] {
+    for (Step& step : steps_) {
+      if (step.is_pending) {
+        step.permit.abandon_step(send_time_);
+      }
+    }
+  }
   steps_.clear();
   if (steps_.capacity() * sizeof(Step) > kMaxKeptSize) [[unlikely]] {
     steps_.shrink_to_fit();
@@ -39,7 +46,9 @@ void Attempt::send_step(ParticipantRequest request) {
   request.coordinator = environment_.context.self;
   Step step{request.partition, request.kind, environment_.get_primary_endpoint(request.partition),
             environment_.get_term(request.partition),
-            environment_.admission.acquire_permit(request.partition)};
+            environment_.admission.acquire_permit(get_target(request.partition))};
+  step.byte_count = request.accesses.size() + request.read_set.size() + request.program.size() +
+                    request.parameters.size() + request.index_changes.size();
   if (!environment_.is_offline(step.partition)) [[likely]] {
     environment_.context.transport.send(step.receiver, request);
   }
@@ -91,6 +100,21 @@ void Attempt::release_permits(PartitionId partition) {
   }
 }
 
+void Attempt::record_answer(Step& step, const Vote& vote) {
+  if (vote.kind == VoteKind::kRetry) [[unlikely]] {
+    return step.permit.record_decline(send_time_);
+  }
+  // The used work includes the writes, which the participant has logged.
+  const std::size_t byte_count =
+      step.byte_count + std::max<std::size_t>(vote.results.size(), vote.used_work.byte_count);
+  environment_.admission.record_answer(
+      std::move(step.permit), {send_time_, byte_count, vote.has_idle_time}, environment_.now);
+  // The other votes follow a step that has transferred the rows.
+  if (transfer_size_ != nullptr && (step.kind == StepKind::kRead || takes_locks(step.kind))) {
+    transfer_size_->record_size(byte_count);
+  }
+}
+
 bool Attempt::record_vote(const Vote& vote) {
   Step* step = vote.id.step_index < steps_.size() ? &steps_[vote.id.step_index] : nullptr;
   if (step == nullptr) {
@@ -110,10 +134,7 @@ bool Attempt::record_vote(const Vote& vote) {
   }
   step->is_pending = false;
   --pending_vote_count_;
-  if (vote.kind != VoteKind::kRetry) {
-    environment_.admission.record_answer(std::move(step->permit), send_time_, vote.has_idle_time,
-                                         environment_.now);
-  }
+  record_answer(*step, vote);
   step->fingerprint = vote.fingerprint;
   if (vote.kind == VoteKind::kUnchanged) {
     step->confirmed_fingerprint = vote.fingerprint;

@@ -33,6 +33,11 @@ class Attempt {
   explicit Attempt(WorkerEnvironment& environment) : environment_(environment) {}
 
   void set_id(const AttemptId& id) { id_ = id; }
+  // `transfer_size` is null, or records the size of each answered step until clear.
+  void set_traffic_class(TrafficClass traffic_class, TransferSizeMeter* transfer_size) {
+    traffic_class_ = traffic_class;
+    transfer_size_ = transfer_size;
+  }
   // Until clear, it replaces kMaxResultsSize as the limit of the results of all votes.
   void set_max_results_size(std::size_t size) { max_results_size_ = size; }
   // Returns to the initial state, but keeps small buffers for the next attempt.
@@ -57,6 +62,9 @@ class Attempt {
   bool record_vote(const Vote& vote);
 
   [[nodiscard]] const AttemptId& get_id() const { return id_; }
+  [[nodiscard]] AdmissionTarget get_target(PartitionId partition) const {
+    return {partition, traffic_class_};
+  }
   [[nodiscard]] Totals& get_totals() { return totals_; }
   [[nodiscard]] bool has_pending_votes() const { return pending_vote_count_ > 0; }
   [[nodiscard]] bool has_locking_steps() const { return has_locking_steps_; }
@@ -81,17 +89,21 @@ class Attempt {
     Endpoint receiver;
     Term term;                          // Of the partition's group when the step was sent.
     AdmissionControl::Permit permit{};  // Until the first vote.
+    std::uint32_t byte_count = 0;
     bool is_pending = true;
     std::uint64_t fingerprint = 0;
     std::optional<std::uint64_t> confirmed_fingerprint;  // Of a kRead.
   };
 
   void add_pending_vote();
+  void record_answer(Step& step, const Vote& vote);
   [[nodiscard]] Status describe_excessive_results() const;
   void add_index_changes(ByteView changes);
 
   WorkerEnvironment& environment_;
   AttemptId id_;
+  TrafficClass traffic_class_ = TrafficClass::kNormal;
+  TransferSizeMeter* transfer_size_ = nullptr;
   std::vector<Step> steps_;
   TimePoint send_time_;
   std::uint32_t pending_vote_count_ = 0;

@@ -183,11 +183,18 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
   }
   transaction->set_classification(kind, request_class);
   transaction->handle_timer();
-  // The waiters for a stalled worker leave capacity for the transactions that do not need it.
-  const std::size_t max_count = home_.primary.environment.settings.max_running_transactions;
-  if (transaction->is_waiting_for_admission() &&
-      own_load_.transaction_count >= max_count - max_count / 4) {
-    transaction->handle_admission(false);
+  // The waiters for a stalled worker leave capacity for the transactions that do not need it, and
+  // bulk ones for the normal waiters.
+  if (transaction->is_waiting_for_admission()) [[unlikely]] {
+    const TransactionSettings& settings = home_.primary.environment.settings;
+    const std::size_t divisor = transaction->get_waiting_class() == TrafficClass::kBulk ? 2 : 4;
+    const auto is_full = [&](std::size_t size, std::size_t limit) {
+      return size >= limit - limit / divisor;
+    };
+    if (is_full(own_load_.transaction_count, settings.max_running_transactions) ||
+        is_full(own_load_.request_bytes, settings.running_transaction_bytes)) {
+      transaction->handle_admission(false);
+    }
   }
   add_transaction(number, std::move(transaction));
 }

@@ -47,11 +47,13 @@ void DependentWrite::release_permits(PartitionId partition) {
 void DependentWrite::handle_resolution(const Resolution& resolution) {
   if (resolution.decision && delegation_) {
     auto& permits = delegation_->permits;
-    environment_.admission.record_answer(std::move(permits.front()), delegation_->start_time,
-                                         resolution.has_idle_time, environment_.now);
-    for (AdmissionControl::Permit& permit : std::span(permits).subspan(1)) {
-      environment_.admission.record_answer(std::move(permit), delegation_->start_time, std::nullopt,
-                                           environment_.now);
+    const std::size_t byte_count =
+        delegation_->byte_count + resolution.decision->remote_effects.size();
+    get_request().get_program().transfer_size.record_size(byte_count);
+    AdmissionWindow::Answer answer{delegation_->start_time, byte_count, resolution.has_idle_time};
+    for (AdmissionControl::Permit& permit : permits) {
+      environment_.admission.record_answer(std::move(permit), answer, environment_.now);
+      answer.has_idle_time.reset();
     }
   }
   end_delegation();
@@ -70,6 +72,9 @@ void DependentWrite::handle_resolution(const Resolution& resolution) {
 }
 
 void DependentWrite::refuse(RefusalReason reason, const Status& status) {
+  if (delegation_) {
+    delegation_->permits.front().abandon_step(delegation_->start_time);
+  }
   RunningTransaction::refuse(delegation_ ? RefusalReason::kInterrupted : reason, status);
 }
 
@@ -218,14 +223,20 @@ bool DependentWrite::hand_off(PartitionId decider) {
   send_handoff(attempt, parts, predicted_row, primary_.append_record(record));
 
   environment_.metrics.handoffs.add();
-  abort_attempt();
-  Delegation& delegation = delegation_.emplace(Delegation{attempt, environment_.now});
-  delegation.permits.push_back(environment_.admission.acquire_permit(decider));
+  Delegation& delegation = delegation_.emplace(
+      Delegation{attempt, environment_.now,
+                 get_request().get_payload().size() + evaluator.get_output().results.size()});
+  const auto acquire_permit = [&](PartitionId partition) {
+    delegation.permits.push_back(
+        environment_.admission.acquire_permit(get_attempt().get_target(partition)));
+  };
+  acquire_permit(decider);
   for (const AccessBatch::Part& part : parts) {
     if (part.partition != primary_.id) {
-      delegation.permits.push_back(environment_.admission.acquire_permit(part.partition));
+      acquire_permit(part.partition);
     }
   }
+  abort_attempt();
   handoffs_.add_attempt(attempt, get_number());
   return true;
 }

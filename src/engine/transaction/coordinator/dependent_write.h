@@ -27,6 +27,7 @@ class DependentWrite final : public DependentTransaction {
   struct Delegation {
     AttemptId attempt;
     TimePoint start_time;
+    std::size_t byte_count = 0;  // Of the request and the home's rows.
     absl::InlinedVector<AdmissionControl::Permit, 2> permits{};  // The decider's is the first.
   };
 

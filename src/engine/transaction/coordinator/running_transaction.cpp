@@ -98,6 +98,12 @@ void RunningTransaction::create_attempt(const AttemptId& id) {
   TESSDB_CHECK(!attempt_);
   attempt_ = environment_.attempt_pool.acquire_object(environment_);
   attempt_->set_id(id);
+  TransferSizeMeter* transfer_size =
+      request_.changes_catalog() ? nullptr : &request_.get_program().transfer_size;
+  attempt_->set_traffic_class(ticket_                    ? TrafficClass::kQueued
+                              : transfer_size != nullptr ? transfer_size->get_traffic_class()
+                                                         : TrafficClass::kNormal,
+                              transfer_size);
   has_home_locks_ = has_retry_vote_ = has_exceeded_budget_ = false;
 }
 
@@ -107,15 +113,18 @@ void RunningTransaction::destroy_attempt() {
 }
 
 bool RunningTransaction::wait_unless_admitted(PartitionId partition) {
-  if (has_waited_ || get_attempt().has_locking_steps()) {
-    if (partition == admission_waiter_.target) {
+  const AdmissionTarget target = get_attempt().get_target(partition);
+  if (get_attempt().has_locking_steps() ||
+      (has_waited_ && !environment_.admission.must_wait_again(admission_waiter_.target, target,
+                                                              environment_.now))) {
+    if (partition == admission_waiter_.target.partition) {
       reservation_ = {};
     }
     return true;
   }
   abort_attempt();
   admission_waiter_.home = primary_.id;
-  admission_waiter_.target = partition;
+  admission_waiter_.target = target;
   admission_waiter_.transaction_number = number_;
   admission_waiter_.start_time = environment_.now;
   environment_.admission.add_waiter(admission_waiter_);
@@ -178,12 +187,12 @@ void RunningTransaction::handle_admission(bool is_admitted) {
     has_waited_ = true;  // The slots of the queue bound its steps.
     return is_admitted ? start_attempt() : refuse_large_request();
   }
-  const PartitionId target = admission_waiter_.target;
+  const AdmissionTarget target = admission_waiter_.target;
   if (!is_admitted || environment_.now >= wake_time_) {
-    return refuse(
-        RefusalReason::kOverloaded,
-        make_error(ErrorCode::kOverloaded,
-                   "the transaction needs partition {}, whose worker has a backlog", target));
+    return refuse(RefusalReason::kOverloaded,
+                  make_error(ErrorCode::kOverloaded,
+                             "the transaction needs partition {}, whose worker has a backlog",
+                             target.partition));
   }
   has_waited_ = true;
   reservation_ = environment_.admission.acquire_permit(target);
@@ -212,9 +221,12 @@ void RunningTransaction::handle_vote(const Vote& vote) {
 }
 
 // The slot of a large attempt also bounds the memory of its votes at the participants. So even a
-// failed one keeps the slot until they have arrived.
+// failed one keeps the slot until they have arrived, and so does a declined medium read.
 void RunningTransaction::act_on_votes() {
-  if (request_class_ == RequestClass::kLarge && get_attempt().has_pending_votes()) {
+  const bool keeps_slot = request_class_ == RequestClass::kLarge ||
+                          (request_class_ == RequestClass::kMedium && has_retry_vote_ &&
+                           !get_attempt().has_locking_steps());
+  if (keeps_slot && get_attempt().has_pending_votes()) {
     return;
   }
   if (has_retry_vote_) {

@@ -77,6 +77,10 @@ class RunningTransaction {
     return attempt_ && attempt_->get_id() == attempt;
   }
   [[nodiscard]] bool is_waiting_for_admission() const { return admission_waiter_.is_linked(); }
+  // Precondition: is_waiting_for_admission().
+  [[nodiscard]] TrafficClass get_waiting_class() const {
+    return admission_waiter_.target.traffic_class;
+  }
   // Returns kNever unless a vote is pending.
   [[nodiscard]] TimePoint get_step_send_time() const {
     return attempt_ ? attempt_->get_send_time() : kNever;
@@ -115,7 +119,7 @@ class RunningTransaction {
   // Returns true if the attempt may send a step or a handoff to `partition`. Otherwise ends the
   // attempt, and the next one starts when AdmissionControl allows it.
   bool admit_step(PartitionId partition) {
-    return (!has_waited_ && environment_.admission.is_open(partition)) ||
+    return (!has_waited_ && environment_.admission.is_open(get_attempt().get_target(partition))) ||
            wait_unless_admitted(partition);
   }
   // `parallel_step_count` is the number of steps that are sent together with this one.

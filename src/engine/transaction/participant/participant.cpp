@@ -387,7 +387,8 @@ Vote Participant::build_vote(const ParticipantRequest& step) {
   vote.exceeds_budget = evaluator.exceeds_budget();
   vote.used_work = evaluator.get_output().used_work;
   vote.has_idle_time = primary_.environment.admission.has_idle_time();
-  if (step.kind == StepKind::kValidate) {
+  // A small attempt that exceeds its budget starts again in a higher class, without these rows.
+  if (step.kind == StepKind::kValidate || (vote.exceeds_budget && !step.has_queue_slot)) {
     return vote;
   }
   ScratchSpace& scratch = primary_.scratch;

@@ -21,13 +21,19 @@ class SendWindow {
   static constexpr std::uint32_t kMaxSize = 2048;
   static constexpr Duration kTargetDelay = 50ms;
 
+  SendWindow() = default;
+  // Precondition: 2 * kPingsPerWindow <= `min_size` <= `initial_size` <= kMaxSize.
+  SendWindow(std::uint32_t min_size, std::uint32_t initial_size)
+      : min_size_(min_size), size_(initial_size) {}
+
   [[nodiscard]] bool is_open() const { return sent_count_ - read_count_ < size_ || pings_.empty(); }
   [[nodiscard]] std::uint32_t get_size() const { return size_; }
   [[nodiscard]] bool has_unanswered_ping() const { return !pings_.empty(); }
 
-  // Returns true if the caller must send a Ping with this request.
-  [[nodiscard]] bool record_request() {
-    return ++sent_count_ - pinged_count_ >= size_ / kPingsPerWindow;
+  // Returns true if the caller must send a Ping with this request, which counts `weight` times.
+  [[nodiscard]] bool record_request(std::uint32_t weight = 1) {
+    sent_count_ += weight;
+    return sent_count_ - pinged_count_ >= size_ / kPingsPerWindow;
   }
   void record_ping(TimePoint now);
   // Ignores a Pong without a Ping. Each of the two may have waited for `pacing_delay`.
@@ -39,6 +45,7 @@ class SendWindow {
     std::uint32_t sent_count;
   };
 
+  std::uint32_t min_size_ = kMinSize;
   std::uint32_t size_ = kMaxSize;
   // These count requests and wrap around.
   std::uint32_t sent_count_ = 0;

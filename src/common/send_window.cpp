@@ -1,4 +1,4 @@
-#include "client/send_window.h"
+#include "common/send_window.h"
 
 #include <algorithm>
 
@@ -30,7 +30,7 @@ void SendWindow::record_pong(TimePoint now, bool has_idle_time, Duration pacing_
       round_trip > target
           ? std::min<std::int64_t>(size_, (sent_count_ - read_count_) * target / round_trip)
           : size_ + size_ / kPingsPerWindow / 2;
-  size_ = std::clamp<std::int64_t>(size, kMinSize, kMaxSize);
+  size_ = std::clamp<std::int64_t>(size, min_size_, kMaxSize);
   read_count_ = ping.sent_count;
 }
 

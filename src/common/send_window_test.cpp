@@ -1,4 +1,4 @@
-#include "client/send_window.h"
+#include "common/send_window.h"
 
 #include <gtest/gtest.h>
 
