@@ -4,6 +4,10 @@
 - **Symptom:** after `DELETE FROM`, the repetition succeeded with 1 of 1,000 rows.
 - **Cause:** the first fix of OPS10 trusted its records.
 - **Fix:** a repetition scans the table, and needs the operator's choice if a recorded row is missing.
-- **Limit:** an equal row from another source hides a deleted one.
-- **Cost:** one scan for each repetition.
-- **Test:** `tests/transfer/test_repeated_import.py`, `test_unchanged_file_continues_only_while_its_rows_are_stored`.
+- **Remainder, fixed:** an equal row from another source hid a deleted one. The import now evaluates the default of the generated
+  key itself, and also records the hash of each row with that key. Letting the transaction record the keys was not built: it
+  needs the result of every insert in the partition of the record, and no expression turns them into bytes.
+- **Limit:** records of 0.5.0, and a key whose default is the time or has several generated values, are matched without the key.
+- **Cost:** one scan for each repetition, and 16 instead of 8 bytes for each row of an unfinished import.
+- **Test:** `tests/transfer/test_repeated_import.py`, `test_unchanged_file_continues_only_while_its_rows_are_stored` and
+  `test_equal_rows_of_other_writers_do_not_count_as_imported`.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "cli/client_command.h"
@@ -55,6 +56,10 @@ Status run_import(Client& client, const CsvOptions& options) {
   bool is_complete = false;
   Status status = transfer::import_csv(client, file, import_options, report, [&] {
     is_complete = true;
+    // An exit code other than 0 asks for a repetition, which could now add the rows again.
+    for (const int signal : {SIGHUP, SIGINT, SIGTERM}) {
+      std::signal(signal, SIG_IGN);
+    }
     print_import_report(report, is_complete, options);
     return flush_standard_output();
   });

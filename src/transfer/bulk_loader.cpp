@@ -441,7 +441,7 @@ const PreparedTransaction& BulkLoader::prepare_transaction(std::size_t row_count
     }
   }
   if (has_log) {
-    ImportLog::add_operation(program, row_count * columns_.size());
+    log_->add_operation(program, row_count * columns_.size());
   }
   return transactions_.emplace(key, program).first->second;
 }

@@ -66,7 +66,8 @@ class CsvImport {
       loader.set_time_zone(*options_.conventions.time_zone);
     }
     if (loader.has_generated_key()) {
-      TESSDB_ASSIGN_OR_RETURN(log, ImportLog::open(client, table.name, path_));
+      TESSDB_ASSIGN_OR_RETURN(log,
+                              ImportLog::open(client, table, converter.list_column_names(), path_));
       loader.set_log(log_.emplace(std::move(log)));
     }
     // The rows before an error in the file are still written.
@@ -198,19 +199,29 @@ class CsvImport {
                       std::move(read_end));
   }
 
+  RowList omit_stored_rows(const RowList& rows) {
+    RowList remaining_rows;
+    remaining_rows.reserve_bytes(rows.get_bytes().size());
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      if (omitted_rows_ && omitted_rows_->take_row(rows.get_row(index))) {
+        ++stored_row_count_;
+      } else {
+        remaining_rows.add_row(rows.get_row(index), rows.get_number(index));
+      }
+    }
+    return remaining_rows;
+  }
+
   Status load_chunk(const ConvertedChunk& chunk, BulkLoader& loader) {
     for (const std::string& message : chunk.row_errors) {
       TESSDB_RETURN_IF_ERROR(reject_row(message));
     }
-    TESSDB_ASSIGN_OR_RETURN(head_row_count,
-                            log_ ? load_head(chunk.rows, *log_, loader) : std::size_t{0});
-    for (std::size_t index = head_row_count; index < chunk.rows.size(); ++index) {
-      if (omitted_rows_ && omitted_rows_->take_row(chunk.rows.get_row(index))) {
-        ++stored_row_count_;
-        continue;
-      }
-      TESSDB_RETURN_IF_ERROR(
-          loader.add_row(chunk.rows.get_row(index), chunk.rows.get_number(index)));
+    const RowList remaining_rows = log_ ? omit_stored_rows(chunk.rows) : RowList();
+    const RowList& rows = log_ ? remaining_rows : chunk.rows;
+    TESSDB_RETURN_IF_ERROR(log_ ? log_->assign_keys(options_.table, rows) : Status());
+    TESSDB_ASSIGN_OR_RETURN(head_row_count, log_ ? load_head(rows, *log_, loader) : std::size_t{0});
+    for (std::size_t index = head_row_count; index < rows.size(); ++index) {
+      TESSDB_RETURN_IF_ERROR(loader.add_row(rows.get_row(index), rows.get_number(index)));
     }
     progress_.add_rows(chunk.rows.size());
     readings_.add(chunk.readings);

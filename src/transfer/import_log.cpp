@@ -8,6 +8,8 @@
 
 #include "common/errors.h"
 #include "engine/program/import_log_table.h"
+#include "transfer/durable_wait.h"
+#include "transfer/import_keys.h"
 #include "transfer/snapshot_reader.h"
 
 namespace tessdb::transfer {
@@ -28,6 +30,11 @@ enum LogColumn : std::uint8_t {
 // The record of a continued run whose file digest is the ID of its owner. Batch IDs are not
 // negative.
 constexpr std::int64_t kOwnerBatchId = -1;
+// The record whose path hash and file digest are the two parts of Records::end_epoch.
+constexpr std::int64_t kEndBatchId = -2;
+
+// If the hashes of a batch start with this, that of each row is followed by its identity hash.
+constexpr std::uint64_t kIdentityHashMarker = 0x7465'7373'6b65'7973;
 
 std::string get_log_column_name(LogColumn index) {
   return make_import_log_schema().columns[index].name;
@@ -87,13 +94,29 @@ std::uint64_t hash_imported_row(ByteView row) { return XXH3_64bits(row.data(), r
 ImportLog::ImportLog(Client& client, ImportSource source)
     : client_(&client), source_(source), run_id_(generate_run_id()), owner_id_(run_id_) {}
 
-Result<ImportLog> ImportLog::open(Client& client, const std::string& table,
+Result<ImportLog> ImportLog::open(Client& client, const TableSchema& table,
+                                  const std::vector<std::string>& columns,
                                   const std::string& path) {
   TESSDB_RETURN_IF_ERROR(create_log_table(client));
   TESSDB_ASSIGN_OR_RETURN(source, identify_source(path));
   ImportLog log(client, source);
-  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] { return log.read_records(table); }));
+  if (const std::optional<std::size_t> index = find_generated_key(table, columns)) {
+    log.key_column_ = table.columns[*index];
+  }
+  TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] { return log.read_records(table.name); }));
   return log;
+}
+
+Status ImportLog::assign_keys(const std::string& table, const RowList& rows) {
+  constexpr std::size_t kMaxKeyCount = 65536;
+  for (std::size_t index = 0; key_column_ && index < rows.size();) {
+    TESSDB_ASSIGN_OR_RETURN(keys, generate_keys(*client_, table, *key_column_,
+                                                std::min(rows.size() - index, kMaxKeyCount)));
+    for (Value& key : keys) {
+      key_by_line_[rows.get_number(index++)] = std::move(key);
+    }
+  }
+  return {};
 }
 
 Status ImportLog::read_records(const std::string& table) {
@@ -116,6 +139,10 @@ Status ImportLog::read_records(const std::string& table) {
     if (std::ranges::count(later_schema.table_ids, records.table_id) == 0) {
       records.table_id = 0;
     }
+    if (records.end_epoch != Epoch{}) {
+      TESSDB_ASSIGN_OR_RETURN(status, client_->get_epoch_status(records.end_epoch));
+      records.has_ended = status == EpochStatus::kLost || status == EpochStatus::kUnknown;
+    }
   }
   return {};
 }
@@ -127,14 +154,28 @@ void ImportLog::add_record(std::span<const ValueView> record) {
   records.table_id = record[kTableId].get_int64();
   (head_line > 0 ? records.head_batch_ids : records.other_batch_ids)
       .insert(record[kBatchId].get_int64());
+  if (record[kBatchId].get_int64() == kEndBatchId) {
+    records.end_epoch = {static_cast<std::uint32_t>(record[kPathHash].get_int64()),
+                         static_cast<std::uint64_t>(record[kFileDigest].get_int64())};
+    return;
+  }
   if (records.table_id != table_id_) {
     return;
   }
-  records.run.sources.push_back({record[kPathHash].get_int64(), record[kFileDigest].get_int64()});
-  for (Decoder hashes(record[kRowHashes].get_string()); !hashes.get_remainder().empty();) {
-    records.run.row_hashes.push_back(hashes.read<std::uint64_t>());
+  ImportRun& run = records.run;
+  run.sources.push_back({record[kPathHash].get_int64(), record[kFileDigest].get_int64()});
+  Decoder hashes(record[kRowHashes].get_string());
+  const bool has_identities =
+      Decoder(hashes.get_remainder()).read<std::uint64_t>() == kIdentityHashMarker;
+  if (has_identities) {
+    std::ignore = hashes.read<std::uint64_t>();
+  }
+  while (hashes.is_ok() && !hashes.get_remainder().empty()) {
+    const auto hash = hashes.read<std::uint64_t>();
+    run.row_hashes.push_back(hash);
+    run.identity_hashes.push_back(has_identities ? hashes.read<std::uint64_t>() : hash);
     if (head_line > 0) {
-      records.run.head_hashes[head_line].push_back(records.run.row_hashes.back());
+      run.head_hashes[head_line].push_back(hash);
     }
   }
 }
@@ -142,11 +183,24 @@ void ImportLog::add_record(std::span<const ValueView> record) {
 std::vector<const ImportRun*> ImportLog::list_unfinished_runs() const {
   std::vector<const ImportRun*> runs;
   for (const auto& [run_id, records] : records_by_run_) {
-    if (records.table_id == table_id_ && !records.head_batch_ids.empty()) {
+    if (records.table_id == table_id_ && records.can_continue()) {
       runs.push_back(&records.run);
     }
   }
   return runs;
+}
+
+Status ImportLog::write_run_record(Program program, std::int64_t batch_id, std::int64_t first_field,
+                                   std::int64_t second_field) {
+  program.read(kImportLogTable, {run_id_, head_batch_id_}).abort_unless(row_exists());
+  OperationBuilder upsert = program.upsert(kImportLogTable);
+  for (std::uint32_t index = 0; const ColumnSchema& column : make_import_log_schema().columns) {
+    upsert.set(column.name, parameter(index++));
+  }
+  return client_
+      ->execute(program, {run_id_, batch_id, table_id_, first_field, second_field, 0, Bytes{}},
+                {.waits_for_durability = true})
+      .get_status();
 }
 
 Result<const ImportRun*> ImportLog::continue_run(const std::string& table, const ImportRun& run) {
@@ -154,16 +208,8 @@ Result<const ImportRun*> ImportLog::continue_run(const std::string& table, const
   has_head_ = true;
   head_batch_id_ = *records_by_run_.at(run.id).head_batch_ids.begin();
   Program program;
-  program.read(kImportLogTable, {run_id_, head_batch_id_}).abort_unless(row_exists());
-  OperationBuilder upsert = program.upsert(kImportLogTable);
-  for (std::uint32_t index = 0; const ColumnSchema& column : make_import_log_schema().columns) {
-    upsert.set(column.name, parameter(index++));
-  }
-  const Status status =
-      client_
-          ->execute(program, {run_id_, kOwnerBatchId, table_id_, 0, owner_id_, 0, Bytes{}},
-                    {.waits_for_durability = true})
-          .get_status();
+  program.erase(kImportLogTable, {run_id_, kEndBatchId});
+  const Status status = write_run_record(std::move(program), kOwnerBatchId, 0, owner_id_);
   TESSDB_RETURN_IF_ERROR(status.get_code() == ErrorCode::kConditionFailed ? Status() : status);
   TESSDB_RETURN_IF_ERROR(retry_interrupted_scan([&] { return read_records(table); }));
   const Records& records = records_by_run_[run_id_];
@@ -175,9 +221,10 @@ Result<const ImportRun*> ImportLog::continue_run(const std::string& table, const
   return &records.run;
 }
 
-Status ImportLog::delete_run(const ImportRun& run) {
+Status ImportLog::delete_run(const ImportRun& run) { return erase_records(run.id, {}); }
+
+Status ImportLog::erase_records(std::int64_t run_id, Epoch end_epoch) {
   constexpr std::size_t kMaxErasedCount = 4096;
-  const std::int64_t run_id = run.id;
   const auto entry = records_by_run_.extract(run_id);
   // Without its head, the rest of a run is never taken for all that it has stored.
   std::vector<std::int64_t> batch_ids(entry.mapped().head_batch_ids.begin(),
@@ -191,13 +238,20 @@ Status ImportLog::delete_run(const ImportRun& run) {
     for (; batch_id != batch_ids.end() && program.operations.size() < kMaxErasedCount; ++batch_id) {
       program.erase(kImportLogTable, {run_id, *batch_id});
     }
-    TESSDB_RETURN_IF_ERROR(
-        client_->execute(program, {}, {.waits_for_durability = true}).get_status());
+    const TransactionResult result = client_->execute(program);
+    TESSDB_RETURN_IF_ERROR(result.get_status());
+    if (result.get_epoch() > end_epoch) {
+      TESSDB_RETURN_IF_ERROR(wait_for_durable_epoch(*client_, result.get_epoch()));
+    }
   }
   return {};
 }
 
-void ImportLog::add_operation(Program& program, std::uint32_t first_parameter_index) {
+void ImportLog::add_operation(Program& program, std::uint32_t first_parameter_index) const {
+  for (std::uint32_t index = 0; key_column_ && index < program.operations.size(); ++index) {
+    OperationBuilder(program, index)
+        .set(key_column_->name, parameter(first_parameter_index + kLogColumnCount + 2 + index));
+  }
   // The import that finishes a run deletes the batch IDs that would stop a stalled command.
   program
       .read(kImportLogTable, {parameter(first_parameter_index + kRunId),
@@ -222,6 +276,9 @@ std::int64_t ImportLog::compute_batch_id(ByteView hashes, std::uint64_t last_lin
 }
 
 void ImportLog::confirm_batch(const RowList& batch) {
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    key_by_line_.erase(batch.get_number(index));
+  }
   if (head_batch_id_ == 0) {
     head_batch_id_ =
         compute_batch_id(encode_row_hashes(batch).get_view(), batch.get_number(batch.size() - 1));
@@ -229,25 +286,39 @@ void ImportLog::confirm_batch(const RowList& batch) {
 }
 
 std::vector<Value> ImportLog::make_parameters(const RowList& batch) {
-  const Buffer hashes = encode_row_hashes(batch);
+  Buffer hashes = encode_row_hashes(batch);
   const std::uint64_t last_line = batch.get_number(batch.size() - 1);
   const std::int64_t batch_id = compute_batch_id(hashes.get_view(), last_line);
   (has_head_ ? sent_records_.other_batch_ids : sent_records_.head_batch_ids).insert(batch_id);
-  return {run_id_,
-          batch_id,
-          table_id_,
-          source_.path_hash,
-          source_.file_digest,
-          has_head_ ? 0 : last_line,
-          Bytes{hashes.get_view()},
-          head_batch_id_,
-          owner_id_};
+  std::vector<Value> keys;
+  if (key_column_) {
+    hashes.clear();
+    encode(hashes, kIdentityHashMarker);
+    Buffer row;
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      row.clear();
+      row.append(batch.get_row(index));
+      encode(row, keys.emplace_back(key_by_line_.at(batch.get_number(index))));
+      encode(hashes, hash_imported_row(batch.get_row(index)), hash_imported_row(row.get_view()));
+    }
+  }
+  std::vector<Value> parameters{run_id_,
+                                batch_id,
+                                table_id_,
+                                source_.path_hash,
+                                source_.file_digest,
+                                has_head_ ? 0 : last_line,
+                                Bytes{hashes.get_view()},
+                                head_batch_id_,
+                                owner_id_};
+  std::ranges::move(keys, std::back_inserter(parameters));
+  return parameters;
 }
 
 Status ImportLog::delete_records() {
   for (auto entry = records_by_run_.begin(); entry != records_by_run_.end();) {
     if (const auto& [run_id, records] = *entry++;
-        run_id != run_id_ && (records.table_id == 0 || records.head_batch_ids.empty())) {
+        run_id != run_id_ && (records.table_id == 0 || !records.can_continue())) {
       TESSDB_RETURN_IF_ERROR(delete_run(records.run));
     }
   }
@@ -255,7 +326,19 @@ Status ImportLog::delete_records() {
   own.run.id = run_id_;
   own.head_batch_ids.merge(sent_records_.head_batch_ids);
   own.other_batch_ids.merge(sent_records_.other_batch_ids);
-  return delete_run(own.run);
+  if (head_batch_id_ == 0) {
+    return delete_run(own.run);
+  }
+  // While this record remains and its epoch is not lost, the deletion cannot have committed.
+  constexpr std::uint64_t kEndEpochCount = 16;
+  TESSDB_ASSIGN_OR_RETURN(end_epoch, client_->get_durable_epoch());
+  end_epoch.number += kEndEpochCount;
+  Program program;
+  add_owner_check(program, run_id_, owner_id_);
+  TESSDB_RETURN_IF_ERROR(write_run_record(std::move(program), kEndBatchId, end_epoch.generation,
+                                          static_cast<std::int64_t>(end_epoch.number)));
+  own.other_batch_ids.insert(kEndBatchId);
+  return erase_records(run_id_, end_epoch);
 }
 
 }  // namespace tessdb::transfer

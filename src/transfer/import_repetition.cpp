@@ -81,20 +81,27 @@ Status wait_for_similar_runs(const std::string& table, const RowList& rows, Impo
 // Returns the hashes of the rows of `run` that `table` still has.
 Result<std::vector<std::uint64_t>> find_remaining_rows(Client& client, const std::string& table,
                                                        const std::vector<std::string>& columns,
+                                                       const ColumnSchema* key_column,
                                                        const ImportRun& run) {
   ScanQuery query;
-  query.program.scan(table).returning_columns(columns);
+  OperationBuilder scan = query.program.scan(table).returning_columns(columns);
+  if (key_column != nullptr) {
+    scan.returning_columns({key_column->name});
+  }
   std::vector<std::uint64_t> hashes;
   const auto scan_table = [&] {
     hashes.clear();
-    RowHashCounts unseen_rows(run.row_hashes);
+    RowHashCounts unseen_rows(run.identity_hashes);
     Buffer encoded_row;
     const auto match_page = [&](const ScanPage& page) {
       visit_rows(page, [&](std::span<const ValueView> row) {
         encoded_row.clear();
-        encode_parameters(encoded_row, row);
-        if (unseen_rows.take_row(encoded_row.get_view())) {
-          hashes.push_back(hash_imported_row(encoded_row.get_view()));
+        encode_parameters(encoded_row, row.first(columns.size()));
+        const std::size_t row_size = encoded_row.size();
+        encode_parameters(encoded_row, row.subspan(columns.size()));
+        const ByteView values = encoded_row.get_view().substr(0, row_size);
+        if (unseen_rows.take_row(encoded_row.get_view()) || unseen_rows.take_row(values)) {
+          hashes.push_back(hash_imported_row(values));
         }
       });
       return Status();
@@ -107,11 +114,13 @@ Result<std::vector<std::uint64_t>> find_remaining_rows(Client& client, const std
 
 Result<RowHashCounts> list_omitted_rows(Client& client, const ImportOptions& options,
                                         const std::vector<std::string>& columns,
-                                        const ImportRun& run, bool has_similar_head) {
+                                        const ColumnSchema* key_column, const ImportRun& run,
+                                        bool has_similar_head) {
   if (options.conflict_policy == ConflictPolicy::kSkip && options.is_resuming && has_similar_head) {
     return RowHashCounts(run.row_hashes);
   }
-  TESSDB_ASSIGN_OR_RETURN(hashes, find_remaining_rows(client, options.table, columns, run));
+  TESSDB_ASSIGN_OR_RETURN(hashes,
+                          find_remaining_rows(client, options.table, columns, key_column, run));
   // The hashes of rows with other columns match neither the input nor the table.
   if (hashes.size() < run.row_hashes.size() && !has_similar_head) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -207,7 +216,8 @@ Result<RowHashCounts> resolve_repetition(Client& client, const ImportOptions& op
   TESSDB_ASSIGN_OR_RETURN(continued_run, log.continue_run(options.table, run));
   fmt::print(stderr, "continuing an unfinished import that has stored {} rows\n",
              continued_run->row_hashes.size());
-  return list_omitted_rows(client, options, columns, *continued_run, has_similar_head);
+  return list_omitted_rows(client, options, columns, log.get_key_column(), *continued_run,
+                           has_similar_head);
 }
 
 }  // namespace tessdb::transfer

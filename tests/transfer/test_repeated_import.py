@@ -95,6 +95,41 @@ def test_unchanged_file_continues_only_while_its_rows_are_stored(cluster, tmp_pa
     assert read_values(cluster) == list(range(500))
 
 
+@pytest.mark.parametrize("key_definition", [
+    "", ", id uuid PRIMARY KEY DEFAULT gen_random_uuid()",
+    ", id int GENERATED ALWAYS AS IDENTITY (START 500), PRIMARY KEY (amount, id)"],
+    ids=["hidden", "uuid", "identity"])
+def test_equal_rows_of_other_writers_do_not_count_as_imported(cluster, key_definition):
+    with open_gateway(cluster) as gateway:
+        gateway.run_psql(f"CREATE TABLE t (amount int{key_definition})")
+        assert "--resume" in import_values(cluster, [*range(600), "bad"])
+        gateway.run_psql("DELETE FROM t WHERE amount IN (3, 599)")
+        gateway.run_psql("INSERT INTO t (amount) VALUES (3), (599), (7)")
+    assert "2 of the 600 rows" in import_values(cluster, range(601), "--resume")
+    assert import_values(cluster, range(601), "--resume", "--on-conflict",
+                         "replace").startswith("3 rows written, 598")
+    assert read_values(cluster) == sorted([*range(601), 3, 599, 7])
+
+
+def test_import_that_is_killed_while_it_waits_for_its_end_is_repeatable(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2, settings={"durability.epoch_interval": "400ms"})
+    cluster.run_command("table", "create", "t", "--column", "amount:int64")
+    path, log_path = tmp_path / "rows.csv", tmp_path / "import.log"
+    path.write_text(format_values([1, 2]))
+    command = start_program(cluster.make_command("import", "t", path), log_path)
+    wait_until(lambda: "2 rows written" in log_path.read_text(), "the summary")
+    cluster.send_signal(signal.SIGSTOP, 1)  # Its next commit cannot become durable meanwhile.
+    command.terminate()
+    time.sleep(0.1)
+    kill_program(command)
+    cluster.send_signal(signal.SIGCONT, 1)
+    if command.returncode != 0:
+        assert command.returncode == -signal.SIGKILL
+        cluster.wait_until_live()
+        cluster.run_command("import", "t", path)
+    assert read_values(cluster) == [1, 2]
+
+
 def test_overlapping_imports_of_equal_files_omit_no_row(cluster, tmp_path):
     cluster.run_command("table", "create", "t", "--column", "amount:int64")
     commands = []

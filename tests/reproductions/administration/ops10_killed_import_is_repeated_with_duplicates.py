@@ -4,7 +4,6 @@ The table has generated keys. The import is killed after its summary, while it w
 deletion of its records to become durable. Control: it is killed before its summary, while it waits
 for its rows to become durable.
 """
-# Known issue: expected to fail.
 
 import signal
 import time

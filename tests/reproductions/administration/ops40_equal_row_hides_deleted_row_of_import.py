@@ -4,7 +4,6 @@ An import into a table with generated keys fails at its last line. One of its ro
 the table has an equal row from an application. `--resume` counts that row as its own, and succeeds
 without the deleted one. Control: the application's row has another amount.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import Gateway, run_tool, start_cluster
 from reproductions.common import require, run_reproduction
