@@ -8,5 +8,7 @@
 - **Twins:** `bench run` makes the same check.
 - **Cost:** none.
 - **Test:** `test_load_and_run_keep_a_table_that_replaced_one_of_theirs`. It fails with 0.3.0.
-- **Limit:** an unmarked load of an earlier release is recognized by having all tables with their columns, so an exact copy
-  among them counts as part of it. So does a table that copies the annotation.
+- **Remainder, fixed:** a restore of one of the load's tables under the name of another copied the annotation, and an exact copy
+  among the unmarked tables of a load by 0.3.0 counted as part of it. A table now needs the annotation and the load's columns.
+  `bench load` refuses to drop unmarked tables, which `bench run` still accepts. Tests: the script of OPS6, and
+  `test_load_keeps_a_renamed_copy_of_another_of_its_tables`.

@@ -149,6 +149,16 @@ def test_load_and_run_keep_a_table_that_replaced_one_of_theirs(cluster):
                                                                 check=False).stderr
 
 
+def test_load_keeps_a_renamed_copy_of_another_of_its_tables(cluster, tmp_path):
+    load_workload(cluster, 100)
+    cluster.run_command("backup", tmp_path / "backup", "--tables", "subscriber")
+    cluster.run_command("table", "drop", "call_session")
+    cluster.run_command("restore", tmp_path / "backup", "--tables", "subscriber=call_session")
+    result = cluster.run_command("bench", "load", "--subscribers", 10, check=False)
+    assert "table call_session exists" in result.stderr
+    assert cluster.run_command("scan", "call_session", "--count").stdout.startswith("100 rows")
+
+
 def test_ledger_check_and_verify_detect_a_foreign_grant(cluster):
     load_workload(cluster, 1000)
     load = BackgroundLoad(cluster, 1000, "--warm-up", 0)

@@ -13,17 +13,23 @@ namespace {
 // Of the first column, because SQL takes that of a table for the name of its primary key.
 constexpr std::string_view kDatasetAnnotation = "tessdb bench load";
 
+// A copy of another table of the load has its annotation too, but not these columns.
+bool has_columns_of(const TableSchema& table, const TableSchema& expected) {
+  return table.columns.size() >= expected.columns.size() &&
+         std::equal(expected.columns.begin(), expected.columns.end(), table.columns.begin(),
+                    [](const ColumnSchema& left, const ColumnSchema& right) {
+                      return left.name == right.name && left.type == right.type;
+                    });
+}
+
 // Releases up to 0.3.0 marked no table. Such a load has all tables of `dataset`, without a mark.
 bool has_unmarked_load(const std::vector<TableSchema>& tables, const Dataset& dataset) {
   return std::ranges::all_of(dataset.get_schemas(), [&](const TableSchema& expected) {
     const auto table = std::ranges::find(tables, expected.name, &TableSchema::name);
-    return table != tables.end() && table->columns.size() >= expected.columns.size() &&
-           std::equal(table->columns.begin(), table->columns.begin() + std::ssize(expected.columns),
-                      expected.columns.begin(),
-                      [](const ColumnSchema& left, const ColumnSchema& right) {
-                        return left.name == right.name && left.type == right.type &&
-                               left.annotation.empty();
-                      });
+    return table != tables.end() && has_columns_of(*table, expected) &&
+           std::all_of(table->columns.begin(),
+                       table->columns.begin() + std::ssize(expected.columns),
+                       [](const ColumnSchema& column) { return column.annotation.empty(); });
   });
 }
 
@@ -102,23 +108,24 @@ void mark_dataset_table(TableSchema& table) {
 }
 
 Result<std::vector<std::string>> list_loaded_tables(Client& client, const DatasetKind& kind,
-                                                    const Dataset& dataset) {
+                                                    const Dataset& dataset, bool requires_marks) {
   const Status record_status = read_subscriber_count(client, kind).get_status();
   if (record_status.get_code() != ErrorCode::kNotFound) {
     TESSDB_RETURN_IF_ERROR(record_status);
   }
   TESSDB_ASSIGN_OR_RETURN(tables, client.list_tables());
-  const bool is_unmarked = has_unmarked_load(tables, dataset);
+  const bool is_unmarked = !requires_marks && has_unmarked_load(tables, dataset);
   std::vector<std::string> names;
   for (const TableSchema& expected : dataset.get_schemas()) {
     const auto table = std::ranges::find(tables, expected.name, &TableSchema::name);
     if (table == tables.end()) {
       continue;
     }
-    if (!record_status.is_ok() ||
+    if (!record_status.is_ok() || !has_columns_of(*table, expected) ||
         (!is_unmarked && table->columns.front().annotation != kDatasetAnnotation)) {
       return make_error(ErrorCode::kAlreadyExists,
-                        "table {} exists and was not created by `bench load`; drop it first",
+                        "table {} exists and was not created by `bench load` of release 0.4.0 or "
+                        "later; drop it first",
                         table->name);
     }
     names.push_back(table->name);

@@ -31,9 +31,11 @@ Result<std::uint32_t> read_subscriber_count(Client& client, const DatasetKind& k
 // Marks `table` as one that a load has created.
 void mark_dataset_table(TableSchema& table);
 // Returns the tables of `dataset` that exist. Fails with kAlreadyExists if a load has not created
-// one of them.
+// one of them. With `requires_marks`, so it does for a load that marked no table, because an
+// application's table could be among those.
 Result<std::vector<std::string>> list_loaded_tables(Client& client, const DatasetKind& kind,
-                                                    const Dataset& dataset);
+                                                    const Dataset& dataset,
+                                                    bool requires_marks = false);
 
 // Returns the dataset as it was loaded, or kNotFound.
 Result<std::unique_ptr<Dataset>> open_dataset(Client& client, const DatasetKind& kind);

@@ -34,7 +34,8 @@ Result<std::uint32_t> read_shard_count(Client& client, const DatasetKind& kind) 
 
 // Drops the tables of an earlier load.
 Status begin_load(Client& client, const DatasetKind& kind, const Dataset& dataset) {
-  TESSDB_ASSIGN_OR_RETURN(existing_tables, list_loaded_tables(client, kind, dataset));
+  TESSDB_ASSIGN_OR_RETURN(existing_tables,
+                          list_loaded_tables(client, kind, dataset, /*requires_marks=*/true));
   TESSDB_ASSIGN_OR_RETURN(shard_count, read_shard_count(client, kind));
   std::map<std::string, std::uint32_t> numbers = {{kind.name, 0}};
   if (shard_count > 0) {

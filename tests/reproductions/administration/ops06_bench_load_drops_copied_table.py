@@ -4,7 +4,6 @@ The operator replaces the benchmark's table `subscriber` by a restored copy of `
 first column has the benchmark's annotation. The next load drops that table. Control: the new table
 comes from `table create`.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import run_tool, start_cluster
 from reproductions.common import run_reproduction
