@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -157,7 +158,7 @@ Result<Expression> parse_filter(const TableSchema& table, const std::string& tex
   TESSDB_ASSIGN_OR_RETURN(schema, find_column(table, strip_spaces(text.substr(0, start))));
   std::string value_text = strip_spaces(text.substr(end));
   if (value_text.size() >= 2 && value_text.starts_with('\'') && value_text.ends_with('\'')) {
-    value_text = value_text.substr(1, value_text.size() - 2);
+    value_text = absl::StrReplaceAll(value_text.substr(1, value_text.size() - 2), {{"''", "'"}});
   }
   TESSDB_ASSIGN_OR_RETURN(value, parse_column_value(*schema, value_text));
   // The stored form of a value that char or real cannot hold exactly.

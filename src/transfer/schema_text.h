@@ -26,7 +26,7 @@ UniqueKeySchema parse_unique_key(const std::string& text);
 IndexSchema parse_index(const std::string& text);
 
 // Parses "COLUMN OPERATOR VALUE" with one of = != < <= > >=, or "COLUMN is [not] null". The value
-// may be in single quotes.
+// may be in single quotes, within which two of them stand for one.
 Result<Expression> parse_filter(const TableSchema& table, const std::string& text);
 
 }  // namespace tessdb::transfer

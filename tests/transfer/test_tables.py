@@ -78,6 +78,17 @@ def test_scan_filters_limits_and_sums(numbers):
     assert summary["sums"] == {"n": 2450, "half": 1225.0, "large": str(50 * (2**63 - 1))}
 
 
+@pytest.mark.parametrize("value, expected_id", [
+    ("'a''b'", "1"), ("'a'b'", "1"), ("a''b", "2"), ("'a''''b'", "2"), ("''''", "3")])
+def test_quoted_filter_value_has_doubled_apostrophes(shared_cluster, value, expected_id):
+    shared_cluster.run_command("table", "create", "names", "--primary-key", "id",
+                               "--column", "id:int64", "--column", "name:text", check=False)
+    shared_cluster.run_command("import", "names", "-", input="id,name\n1,a'b\n2,a''b\n3,'\n")
+    result = shared_cluster.run_command("scan", "names", "--columns", "id", "--where",
+                                        f"name={value}")
+    assert result.stdout.split() == ["id", expected_id]
+
+
 @pytest.mark.parametrize("arguments, expected_message", [
     ("table create t --column id:integer --primary-key id", "one of bool, int16"),
     ("table create t --column id --primary-key id", "NAME:TYPE"),

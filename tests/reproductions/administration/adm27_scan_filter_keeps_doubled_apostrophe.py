@@ -3,7 +3,6 @@
 The filter has an apostrophe that is doubled as in SQL. The scan succeeds and matches no row.
 Control: the text has no apostrophe.
 """
-# Known issue: expected to fail.
 
 from reproductions.administration.support import run_tool, start_cluster
 from reproductions.common import run_reproduction
