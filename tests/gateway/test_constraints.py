@@ -85,3 +85,20 @@ def test_conflict_on_a_unique_key_checks_the_proposed_row_with_its_own_key(compa
         for action in ("DO NOTHING", "(u) DO UPDATE SET parent = 1",
                        "(u) DO UPDATE SET parent = excluded.parent"):
             compare(f"INSERT INTO t VALUES (9, {parent}, 1) ON CONFLICT {action} RETURNING *")
+
+
+@pytest.mark.parametrize("parent_type, child_type", [
+    ("char(4)", "text"), ("char(4)", "varchar(6)"), ("char(4)", "char(6)"), ("text", "char(4)"),
+    ("varchar(6)", "char(4)")])
+@pytest.mark.parametrize("action", ["", "ON DELETE CASCADE", "ON DELETE SET NULL"])
+def test_foreign_key_compares_strings_as_its_parent_does(compare, parent_type, child_type, action):
+    compare(f"CREATE TABLE plan (code {parent_type} PRIMARY KEY)",
+            f"CREATE TABLE line (id int PRIMARY KEY, code {child_type})",
+            "CREATE INDEX ON line (code)" if action else "SELECT 1",
+            "INSERT INTO plan VALUES ('a'), ('a b'), ('c '), ('d'), ('e')",
+            "INSERT INTO line VALUES (1, 'a '), (2, 'a b')",
+            f"ALTER TABLE line ADD FOREIGN KEY (code) REFERENCES plan {action}",
+            "INSERT INTO line VALUES (3, 'c')", "INSERT INTO line VALUES (4, 'd  '), (5, 'e ')",
+            "INSERT INTO line VALUES (6, 'd'), (7, 'f ')",
+            "DELETE FROM plan WHERE code = 'a'", "SELECT * FROM line",
+            "DELETE FROM plan WHERE code > 'b'", "SELECT * FROM line")

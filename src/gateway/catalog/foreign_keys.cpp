@@ -10,15 +10,16 @@
 namespace tessdb::gateway {
 namespace {
 
+constexpr std::string_view kListedKeyPattern = R"(k."$key{}")";
+
 // Returns `pattern` for each of `columns`, with its name as {0} and its position from 1 as {1}.
-std::string format_key_columns(std::string_view pattern, const std::vector<std::string>& columns,
-                               std::string_view separator = ", ") {
+std::string format_key_columns(std::string_view pattern, const std::vector<std::string>& columns) {
   std::vector<std::string> parts;
   parts.reserve(columns.size());
   for (const std::string& name : columns) {
     parts.push_back(fmt::format(fmt::runtime(pattern), quote_sql_name(name), parts.size() + 1));
   }
-  return fmt::format("{}", fmt::join(parts, separator));
+  return fmt::format("{}", fmt::join(parts, ", "));
 }
 
 // Returns the FROM item k for the keys in the arrays $1, $2 and so on.
@@ -29,26 +30,64 @@ std::string select_listed_keys(const std::vector<std::string>& columns) {
                      format_key_columns(R"("$key{1}")", columns));
 }
 
-std::string match_listed_keys(const std::vector<std::string>& columns) {
-  return format_key_columns(R"(t.{0} = k."$key{1}")", columns, " AND ");
+// Returns the condition that `columns` of t equal `value_pattern`, as in format_key_columns. Those
+// in `padded_columns` may have trailing spaces that the value lacks; the bounds let an index find
+// them.
+std::string match_keys(const std::vector<std::string>& columns, std::string_view value_pattern,
+                       const std::set<std::string>& padded_columns = {}) {
+  std::vector<std::string> parts;
+  parts.reserve(columns.size());
+  for (const std::string& name : columns) {
+    parts.push_back(fmt::format(
+        fmt::runtime(padded_columns.contains(name)
+                         ? "t.{0} >= {1}::text AND t.{0} < {1}::text || '!' AND t.{0}::bpchar = {1}"
+                         : "t.{0} = {1}"),
+        quote_sql_name(name), fmt::format(fmt::runtime(value_pattern), parts.size() + 1)));
+  }
+  return fmt::format("{}", fmt::join(parts, " AND "));
 }
 
 // Returns the FROM and WHERE clauses for the rows of `table` whose `columns` equal $1, $2 and so
 // on, or else elements of those arrays at one position. `join_keyword` precedes a second FROM item.
 std::string select_matching_rows(const std::string& table, const std::vector<std::string>& columns,
-                                 bool is_array, std::string_view join_keyword = "",
+                                 bool is_array, const std::set<std::string>& padded_columns = {},
+                                 std::string_view join_keyword = "",
                                  std::string_view assignments = "") {
   const std::string target = fmt::format("{} t {}", quote_sql_name(table), assignments);
-  if (!is_array || columns.size() == 1) {
-    return fmt::format(
-        "{} WHERE {}", target,
-        format_key_columns(is_array ? "t.{0} = ANY (${1})" : "t.{0} = ${1}", columns, " AND "));
+  if (!is_array || (columns.size() == 1 && padded_columns.empty())) {
+    return fmt::format("{} WHERE {}", target,
+                       match_keys(columns, is_array ? "ANY (${})" : "${}", padded_columns));
   }
   const std::string keys = select_listed_keys(columns);
   return fmt::format("{} WHERE {}",
                      join_keyword.empty() ? fmt::format("{}, {}", keys, target)
                                           : fmt::format("{} {} {}", target, join_keyword, keys),
-                     match_listed_keys(columns));
+                     match_keys(columns, kListedKeyPattern, padded_columns));
+}
+
+std::vector<SqlTypeId> list_column_types(const SqlTable& table,
+                                         const std::vector<std::string>& columns) {
+  std::vector<SqlTypeId> types;
+  for (const std::uint16_t index : table.resolve_columns(columns)) {
+    types.push_back(table.columns[index].type.id);
+  }
+  return types;
+}
+
+// Returns the types of `columns` of `table`, which are one side of `key`. Strings get the type in
+// which they are compared.
+std::vector<SqlTypeId> list_argument_types(const SqlTable& table,
+                                           const std::vector<std::string>& columns,
+                                           const ForeignKey& key, const SchemaCache& schema) {
+  std::vector<SqlTypeId> types = list_column_types(table, columns);
+  if (const auto parent = schema.get_tables().find(key.parent);
+      parent != schema.get_tables().end()) {
+    std::ranges::transform(types, list_column_types(*parent->second, key.parent_columns),
+                           types.begin(), [](SqlTypeId type, SqlTypeId parent_type) {
+                             return choose_string_type(parent_type).value_or(type);
+                           });
+  }
+  return types;
 }
 
 std::string raise_violation(const std::string& message) {
@@ -57,13 +96,14 @@ std::string raise_violation(const std::string& message) {
 
 // A key with a null is not checked.
 RowTrigger make_trigger(const SqlTable& table, const std::vector<std::string>& columns,
+                        const std::vector<SqlTypeId>& argument_types,
                         absl::FunctionRef<std::string(bool is_array)> make_statement,
                         const SchemaCache& schema) {
   RowTrigger trigger{nullptr, table.resolve_columns(columns)};
   std::vector<std::string> types;
-  for (const std::uint16_t index : trigger.columns) {
-    types.emplace_back(
-        quote_sql_name(std::string(table.columns[index].type.get_info().internal_name)));
+  types.reserve(argument_types.size());
+  for (const SqlType type : argument_types) {
+    types.push_back(quote_sql_name(std::string(type.get_info().internal_name)));
   }
   const auto make_routine = [&](bool is_array) {
     return schema.get_internal_routine(
@@ -92,6 +132,13 @@ void visit_child_keys(const SqlTable& table, const SchemaCache& schema, Visit vi
 
 std::string quote_sql_name(const std::string& name) {
   return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
+
+std::optional<SqlTypeId> choose_string_type(SqlTypeId parent_type) {
+  if (SqlType(parent_type).get_category() != TypeCategory::kString) {
+    return std::nullopt;
+  }
+  return parent_type == SqlTypeId::kChar ? SqlTypeId::kChar : SqlTypeId::kText;
 }
 
 ForeignKey translate_foreign_key(const ParseNode& constraint,
@@ -150,13 +197,15 @@ std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const Schema
                             "IF EXISTS (SELECT FROM {} LEFT JOIN {} t ON {} WHERE t.{} IS NULL) "
                             "THEN {} END IF;",
                             select_listed_keys(key.parent_columns), quote_sql_name(key.parent),
-                            match_listed_keys(key.parent_columns),
+                            match_keys(key.parent_columns, kListedKeyPattern),
                             quote_sql_name(key.parent_columns[0]), raise_violation(message))
                       : fmt::format("IF NOT EXISTS (SELECT FROM {}) THEN {} END IF;",
                                     select_matching_rows(key.parent, key.parent_columns, false),
                                     raise_violation(message));
     };
-    triggers.push_back(make_trigger(table, key.columns, make_statement, schema));
+    triggers.push_back(make_trigger(table, key.columns,
+                                    list_argument_types(table, key.columns, key, schema),
+                                    make_statement, schema));
   }
   for (const TableAddition& key : table.additions) {
     if (key.kind != TableAddition::Kind::kPartialKey) {
@@ -174,8 +223,8 @@ std::vector<RowTrigger> list_insert_triggers(const SqlTable& table, const Schema
                          quote_sql_string(fmt::format(
                              "duplicate key value violates unique constraint \"{}\"", key.name)));
     };
-    RowTrigger& trigger =
-        triggers.emplace_back(make_trigger(table, key.columns, make_statement, schema));
+    RowTrigger& trigger = triggers.emplace_back(make_trigger(
+        table, key.columns, list_column_types(table, key.columns), make_statement, schema));
     trigger.is_partial_key = true;
   }
   return triggers;
@@ -191,20 +240,30 @@ std::vector<RowTrigger> list_delete_triggers(const SqlTable& table, const Schema
     const std::string message = fmt::format(
         R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
         key.parent, key.name, child);
+    const std::vector<SqlTypeId> types =
+        list_argument_types(table, key.parent_columns, key, schema);
+    const std::vector<SqlTypeId> child_types =
+        list_column_types(*schema.get_tables().at(child), key.columns);
+    std::set<std::string> padded_columns;
+    for (std::size_t index = 0; index < types.size(); ++index) {
+      if (types[index] == SqlTypeId::kChar && child_types[index] != SqlTypeId::kChar) {
+        padded_columns.insert(key.columns[index]);
+      }
+    }
     const auto make_statement = [&](bool is_array) {
       return key.delete_action == "CASCADE"
-                 ? fmt::format("DELETE FROM {};",
-                               select_matching_rows(child, key.columns, is_array, "USING"))
+                 ? fmt::format("DELETE FROM {};", select_matching_rows(child, key.columns, is_array,
+                                                                       padded_columns, "USING"))
              : key.delete_action == "SET NULL"
                  ? fmt::format(
                        "UPDATE {};",
-                       select_matching_rows(child, key.columns, is_array, "FROM",
+                       select_matching_rows(child, key.columns, is_array, padded_columns, "FROM",
                                             fmt::format("SET {}", fmt::join(assignments, ", "))))
                  : fmt::format("IF EXISTS (SELECT FROM {}) THEN {} END IF;",
-                               select_matching_rows(child, key.columns, is_array),
+                               select_matching_rows(child, key.columns, is_array, padded_columns),
                                raise_violation(message));
     };
-    triggers.push_back(make_trigger(table, key.parent_columns, make_statement, schema));
+    triggers.push_back(make_trigger(table, key.parent_columns, types, make_statement, schema));
   });
   return triggers;
 }

@@ -18,6 +18,9 @@ struct RowTrigger {
 
 std::string quote_sql_name(const std::string& name);
 
+// Returns the type in which a foreign key compares strings with a referenced column, or
+// std::nullopt if that is no string.
+std::optional<SqlTypeId> choose_string_type(SqlTypeId parent_type);
 // `constraint` belongs to `columns` of the new table `child`. The result has no name yet.
 ForeignKey translate_foreign_key(const ParseNode& constraint,
                                  const std::vector<std::string>& columns, const SqlTable& child,

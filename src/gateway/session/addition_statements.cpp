@@ -17,11 +17,13 @@ std::string select_keys(const std::string& table, const std::vector<std::string>
   std::vector<std::string> values;
   values.reserve(columns.size());
   for (const std::string& column : columns) {
-    values.push_back(
-        quote_sql_name(column) +
-        (values.size() < types.size()
-             ? "::" + quote_sql_name(std::string(types[values.size()].get_info().internal_name))
-             : ""));
+    std::string value = quote_sql_name(column);
+    if (values.size() < types.size()) {
+      const SqlType& type = types[values.size()];
+      value += "::" + quote_sql_name(std::string(type.get_info().internal_name));
+      value += type == SqlTypeId::kChar ? "::text" : "";  // That removes the padding.
+    }
+    values.push_back(std::move(value));
   }
   return fmt::format("SELECT {0} FROM {1} WHERE ({2}) AND ({0}) IS NOT NULL",
                      fmt::join(values, ", "), quote_sql_name(table), condition);
@@ -39,9 +41,10 @@ std::vector<SqlType> list_compared_types(const TableAddition& key, const SchemaC
   std::vector<SqlType> types;
   types.reserve(key.columns.size());
   for (const std::string& column : key.columns) {
-    types.emplace_back(
-        std::max(get_type(key.table, column),
-                 get_type(key.foreign_key.parent, key.foreign_key.parent_columns[types.size()])));
+    const SqlTypeId parent_type =
+        get_type(key.foreign_key.parent, key.foreign_key.parent_columns[types.size()]);
+    types.emplace_back(choose_string_type(parent_type)
+                           .value_or(std::max(get_type(key.table, column), parent_type)));
   }
   return types;
 }

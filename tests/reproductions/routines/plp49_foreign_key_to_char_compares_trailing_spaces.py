@@ -2,7 +2,6 @@
 
 The insert of 'ab ' fails with 23503 although the parent has 'ab'. The control inserts 'ab'.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import SUCCESS, run_cases
 
