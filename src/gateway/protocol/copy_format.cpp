@@ -118,12 +118,14 @@ void CopyFormat::append_field(Buffer& output, std::string_view text) const {
 }
 
 std::size_t CopyFormat::measure_whole_records(std::string_view input) const {
-  const char line_end =
-      line_ending_ == "\r" || input.find('\n') == std::string_view::npos ? '\r' : '\n';
-  if (line_end == '\r' && input.ends_with('\r')) {
-    input.remove_suffix(1);  // A newline may follow.
+  // Before the first record has been parsed, a newline in a field says nothing about the ending.
+  if (const std::size_t size =
+          line_ending_ == "\r" ? 0 : text::measure_whole_records(input, get_csv_syntax(), '\n');
+      size > 0) {
+    return size;
   }
-  return text::measure_whole_records(input, get_csv_syntax(), line_end);
+  input.remove_suffix(input.ends_with('\r') ? 1 : 0);  // A newline may follow.
+  return text::measure_whole_records(input, get_csv_syntax(), '\r');
 }
 
 }  // namespace tessdb::gateway

@@ -3,7 +3,6 @@
 The CSV input has 42 MiB. Its records end with CR, and each has a quoted field with a newline.
 Control: the records end with LF.
 """
-# Known issue: expected to fail.
 
 import psycopg
 
