@@ -58,7 +58,6 @@ def test_functions_of_numbers_times_and_json(compare):
     compare("SELECT 10 ^ 2, 2.5 ^ 2, (1, NULL) IN ((1, 2), (3, 4)), (1, 2) NOT IN ((1, 3), (1, 2))",
             "SELECT date_trunc('day', timestamptz '2027-01-01 23:30+00', 'Europe/Berlin')",
             "SET TIME ZONE INTERVAL '-02:30' HOUR TO MINUTE", "SELECT to_timestamp(0)",
-            "SELECT pg_notify('channel', NULL)",
             "CREATE TABLE item (id int GENERATED ALWAYS AS IDENTITY (START WITH 1000))",
             "INSERT INTO item DEFAULT VALUES RETURNING id")
     compare("SELECT make_date(2027, 2, 29)", "SELECT to_date('2027-02-30', 'YYYY-MM-DD')",

@@ -321,3 +321,33 @@ def test_repeated_text_follows_the_schema_the_zone_and_the_clock(connect, connec
         assert other.execute(read_epoch, prepare=False).fetchone() == (hours * -3600,)
     for _ in range(4):
         assert other.execute("SELECT timestamptz 'now' = now()", prepare=False).fetchone()[0]
+
+
+def test_large_copy_with_carriage_returns_and_quoted_newlines(connect):
+    connection = connect()
+    connection.execute("CREATE TABLE note (id int PRIMARY KEY, body text)")
+    body = "a\r\nb\n" + "x" * 65536
+    with connection.cursor().copy("COPY note FROM STDIN CSV HEADER") as copy:
+        copy.write('id,"the\nbody"\r')
+        for key in range(700):
+            copy.write(f'{key},"{body}"\r')
+    assert connection.execute("SELECT count(*) FROM note WHERE body = %s",
+                              [body]).fetchone() == (700,)
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT pg_notify('a', 'b')", "DO $$ BEGIN PERFORM pg_catalog.pg_notify('a', 'b'); END $$",
+    "CREATE FUNCTION publish() RETURNS trigger LANGUAGE plpgsql AS "
+    "$$ BEGIN PERFORM PG_NOTIFY ('a', 'b'); RETURN NULL; END $$"])
+def test_notifications_are_refused(connect, sql):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="pg_notify"):
+        connect().execute(sql)
+
+
+def test_stored_function_with_a_notification_keeps_running(connect):
+    connection = connect()
+    connection.execute("SET check_function_bodies = off")
+    connection.execute("CREATE FUNCTION publish() RETURNS int LANGUAGE plpgsql AS "
+                       "$$ BEGIN PERFORM pg_notify('a', 'b'); RETURN 1; END $$")
+    assert connection.execute("SELECT publish()").fetchone() == (1,)
+    connection.execute("DROP FUNCTION publish")

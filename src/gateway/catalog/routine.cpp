@@ -1,10 +1,12 @@
 #include "gateway/catalog/routine.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <set>
 
 #include "gateway/catalog/column_annotations.h"
+#include "gateway/parser/sql_tokens.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -359,7 +361,26 @@ RoutinePointer translate_code_block(const ParseNode& do_statement) {
   if (!routine->is_plpgsql) {
     throw_unsupported("DO in the language sql");
   }
+  reject_notifications(*routine);
   return routine;
+}
+
+void throw_unsupported_notification() {
+  throw_unsupported("pg_notify", "No session can LISTEN. Remove the call.");
+}
+
+void reject_notifications(const Routine& routine) {
+  const std::string body =
+      routine.standard_body ? std::string(routine.tree->get_sql()) : routine.source;
+  std::pmr::monotonic_buffer_resource arena;
+  const auto is_call = [&](const PgQuery__ScanToken* name, const PgQuery__ScanToken* next) {
+    return next->token == PG_QUERY__TOKEN__ASCII_40 &&
+           absl::EqualsIgnoreCase(body.substr(name->start, name->end - name->start), "pg_notify");
+  };
+  if (const auto tokens = scan_tokens(body, arena);
+      std::adjacent_find(tokens.begin(), tokens.end(), is_call) != tokens.end()) {
+    throw_unsupported_notification();
+  }
 }
 
 SqlType make_row_type(const SqlTable& table) {

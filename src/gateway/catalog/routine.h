@@ -60,6 +60,9 @@ std::shared_ptr<const ParseTree> parse_stored_definition(const std::string& defi
 // `tree` has one CREATE FUNCTION or CREATE PROCEDURE.
 RoutinePointer translate_routine(std::shared_ptr<const ParseTree> tree, const SchemaCache& schema);
 RoutinePointer translate_code_block(const ParseNode& do_statement);
+[[noreturn]] void throw_unsupported_notification();
+// Throws 0A000 if a new routine calls pg_notify. One that is stored already keeps running.
+void reject_notifications(const Routine& routine);
 // `statement` is CREATE TYPE ... AS, with fields or ENUM.
 SqlType translate_type_definition(const ParseNode& statement, const SchemaCache& schema);
 SqlType make_row_type(const SqlTable& table);

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
+#include "gateway/catalog/routine.h"
 #include "gateway/expression/expression_translator.h"
 #include "gateway/expression/scalar_functions.h"
 #include "gateway/sql_error.h"
@@ -159,6 +160,9 @@ ExpressionPointer ExpressionTranslator::apply_builtin(const std::string& name,
     if (alias == name) {
       return apply_builtin(std::string(target), arguments);
     }
+  }
+  if (name == "pg_notify" && context_.variables == nullptr) {
+    throw_unsupported_notification();
   }
   if (name == "substring") {
     return apply_substring(arguments);

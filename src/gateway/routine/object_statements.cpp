@@ -44,6 +44,7 @@ SqlObjectChange translate_routine_creation(const std::shared_ptr<const ParseTree
     change.expected_definition = object->second;
   }
   if (checks_body) {
+    reject_notifications(*routine);
     change.definition =
         analyze_routine(routine, schema, time, yield).replace_time_literals(change.definition);
   }

@@ -3,7 +3,6 @@
 LISTEN is refused, so no session can receive a notification, but pg_notify succeeds. Control: the
 message is sent with NOTIFY.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import UNSUPPORTED, run_reproduction
 
