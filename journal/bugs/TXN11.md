@@ -9,7 +9,7 @@
   connection had committed, so the balance was still -20.
 - **Rejected:** a lease, because its holder cannot learn whether another has passed it. A step of the transaction, because the function
   can run while the rows of another step are passed on.
-- **Open:** autocommit statements take no advisory lock, which would cost a compiled call its single request.
+- **Later:** autocommit statements take it too ([KB15](KB15.md)).
 - **Cost:** two writes and a read for each lock, and a call that can take one is not compiled in a block.
   A stalled client delays the waiters until their timeouts, as in PostgreSQL.
   A gateway that crashes leaves the rows of its locks until their next use.

@@ -7,6 +7,7 @@
 
 #include "engine/program/decimal.h"
 #include "gateway/catalog/sequence_mapping.h"
+#include "gateway/expression/advisory_key.h"
 #include "gateway/expression/sort_keys.h"
 #include "gateway/types/array_value.h"
 #include "security/crypto.h"
@@ -192,14 +193,22 @@ Value hash_text(const ScalarCall& call) {
   return static_cast<std::int32_t>(state[2]);
 }
 
-Value take_advisory_lock(const ScalarCall& call) {
+std::uint64_t compute_advisory_key(const ScalarCall& call) {
   const auto first = static_cast<std::uint64_t>(call.get_integer(0));
   // As in PostgreSQL, the key (0, 3) is not the key 3.
   constexpr std::uint64_t kPairMask = 0xC2B2'AE3D'27D4'EB4F;
-  call.session.take_advisory_lock(call.arguments.size() == 1
-                                      ? first
-                                      : kPairMask ^ first << 32 ^
-                                            static_cast<std::uint32_t>(call.get_integer(1)));
+  return call.arguments.size() == 1
+             ? first
+             : kPairMask ^ first << 32 ^ static_cast<std::uint32_t>(call.get_integer(1));
+}
+
+template <std::size_t kColumnIndex>
+Value compute_advisory_row_key(const ScalarCall& call) {
+  return make_advisory_row_key(compute_advisory_key(call))[kColumnIndex];
+}
+
+Value take_advisory_lock(const ScalarCall& call) {
+  call.session.take_advisory_lock(compute_advisory_key(call));
   return "";
 }
 
@@ -241,7 +250,7 @@ std::vector<ScalarFunction> list_all_scalar_functions() {
                                              : make_array({"public"});
        },
        false},
-      // No session can be listening.
+      // Only for functions that earlier releases have stored. No session can be listening.
       {"pg_notify",
        kVoid,
        {kText, kText},
@@ -249,9 +258,10 @@ std::vector<ScalarFunction> list_all_scalar_functions() {
        false,
        true},
       {"hashtext", kInt4, {kText}, hash_text, false},
-      // A program may omit it, because serializability needs no lock.
       {"pg_advisory_xact_lock", kVoid, {kInt8}, take_advisory_lock, false},
       {"pg_advisory_xact_lock", kVoid, {kInt4, kInt4}, take_advisory_lock, false},
+      {"$advisory_shard", kInt8, {}, compute_advisory_row_key<0>, false},
+      {"$advisory_name", kText, {}, compute_advisory_row_key<1>, false},
       {"$check_domain", kUnknown, {}, check_domain_value, true, true},
       {"random", kFloat8, {}, generate_random_fraction, false, false, true},
       {"gen_random_uuid", kUuid, {}, generate_random_uuid, false, false, true},

@@ -239,6 +239,11 @@ class ProgramExecution {
         bailout != program_.operation_bailouts.end() && code == kConditionFailed) {
       return &bailout->second;
     }
+    // The schema version covers all other tables than that of the advisory locks.
+    if (code == kUnknownTable) {
+      context_.cluster.staging_leases.create_lease_table(context_.task);
+      return &error_bailout_;
+    }
     const bool is_violation =
         code == kDuplicateKey || code == kNullViolation || code == kCheckViolation;
     const bool is_statement_error =

@@ -2,6 +2,7 @@
 
 #include "gateway/routine/statement_compiler.h"
 
+#include "engine/program/staged_table_name.h"
 #include "gateway/expression/row_function.h"
 #include "gateway/expression/scalar_functions.h"
 #include "gateway/routine/routine_compiler.h"
@@ -207,6 +208,9 @@ ExpressionPointer StatementCompiler::bind_node(const ExpressionPointer& value,
   if (value->is_function(SqlFunction::kIsElement)) {
     return bind_membership(*value, row, guard);
   }
+  if (is_scalar_call(*value, "pg_advisory_xact_lock")) {
+    return bind_advisory_lock(*value, row, guard);
+  }
   if (!value->has_volatile_root() && !value->row_function) {
     return bind_operands(*value, row, guard);
   }
@@ -255,6 +259,27 @@ ExpressionPointer StatementCompiler::bind_operands(const SqlExpression& node,
                  node.operands[0]->type.id == kRecord && node.operands[0]->operands.empty()
              ? builder_.shorten_value(result)
              : result;
+}
+
+// A transaction of one request that finds the lock free has taken and released it at its commit.
+ExpressionPointer StatementCompiler::bind_advisory_lock(const SqlExpression& call,
+                                                        const ExpressionList& row,
+                                                        const ExpressionPointer& guard) {
+  ExpressionList arguments;
+  for (const ExpressionPointer& operand : call.operands) {
+    arguments.push_back(builder_.evaluate_value(bind_node(operand, row, guard), guard));
+    if (arguments.back()->sources != 0) {
+      throw NotCompilable{"the key of an advisory lock depends on a row"};
+    }
+  }
+  const ExpressionPointer shard = make_scalar_call("$advisory_shard", arguments);
+  const std::uint32_t operation_index = builder_.add_operation(
+      {.table = kStagingLeaseTable,
+       .key = {builder_.lower_value(shard, guard),
+               builder_.lower_value(make_scalar_call("$advisory_name", arguments), guard)}},
+      guard);
+  builder_.add_bailout(builder_.test_row(operation_index), {""});
+  return choose_value(test_null(shard), make_literal({}, call.type), make_literal("", call.type));
 }
 
 // A call within the branch has a value only under `guard`.

@@ -84,6 +84,8 @@ class StatementCompiler {
                               const ExpressionPointer& guard);
   ExpressionPointer bind_operands(const SqlExpression& node, const ExpressionList& row,
                                   const ExpressionPointer& guard);
+  ExpressionPointer bind_advisory_lock(const SqlExpression& call, const ExpressionList& row,
+                                       const ExpressionPointer& guard);
   // `guard` is narrower than that of the rest of the expression.
   ExpressionPointer bind_branch(const ExpressionPointer& value, const ExpressionList& row,
                                 const ExpressionPointer& guard);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "gateway/expression/advisory_key.h"
 #include "io/poller.h"
 #include "security/crypto.h"
 
@@ -9,7 +10,6 @@ namespace tessdb::gateway {
 namespace {
 
 constexpr std::size_t kMaxAdvisoryLockCount = 4096;
-constexpr std::uint64_t kAdvisoryShardCount = 1024;
 constexpr Duration kMaxAdvisoryRetryDelay = 32ms;
 constexpr Duration kAdvisoryLockExpiry = 5s;                    // Ten renewals.
 constexpr std::uint64_t kQueueKeyMask = 0x9E37'79B9'7F4A'7C15;  // The lowest keys are in use.
@@ -140,10 +140,10 @@ bool AdvisoryLocks::are_locks_held() {
   });
 }
 
-// Shard 0 has the leases of staged tables.
 std::vector<Value> AdvisoryLocks::list_lock_parameters(std::uint64_t key) const {
-  return {static_cast<std::int64_t>(1 + key % kAdvisoryShardCount),
-          fmt::format("advisory lock {}", key), holder_};
+  std::vector<Value> parameters = make_advisory_row_key(key);
+  parameters.emplace_back(holder_);
+  return parameters;
 }
 
 TransactionResult AdvisoryLocks::execute_program(const Program& program,

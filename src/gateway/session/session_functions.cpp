@@ -110,9 +110,9 @@ Value SqlSession::advance_sequence(const std::vector<Value>& arguments) {
   return arguments[3];
 }
 
-// The gateway repeats an autocommit statement after a conflict, so that needs no lock.
+// A user who cannot write must not delay those who can.
 void SqlSession::take_advisory_lock(std::uint64_t key) {
-  if (state_ == State::kInBlock && may_write(identity_.role, identity_.grants)) {
+  if (may_write(identity_.role, identity_.grants)) {
     get_transaction().take_advisory_lock(key);
   }
 }

@@ -436,7 +436,7 @@ std::uint64_t SqlSession::run_with_retries(const Invocation& invocation, RowSink
     if (!is_whole_transaction) {
       history_.begin_attempt(plan);
     }
-    // A compiled program omits advisory locks.
+    // A compiled program cannot keep an advisory lock until a later commit.
     const bool may_compile_in_block =
         !invocation.ends_transaction && is_first && !policy.is_large() &&
         !transaction.can_outlive_error() && !staged_tables_ &&

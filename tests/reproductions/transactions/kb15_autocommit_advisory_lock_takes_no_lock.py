@@ -3,7 +3,6 @@
 A block holds a lock. Another session requests the same lock in autocommit mode,
 with a lock_timeout. The call succeeds at once. Control: the call is in a block.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway
