@@ -1,6 +1,10 @@
-# PLP48: a function that writes runs more often than in PostgreSQL (open)
+# PLP48: a function that writes runs more often than in PostgreSQL
 
 - **Found by:** a tester (a model) saw it once, and the script repeats it.
 - **Symptom:** a call that is both a grouping key and the argument of an aggregate runs twice for each row. A call in a view runs for the rows that `WHERE id = (SELECT 2)` omits. The results are right, but the extra writes commit.
-- **Cause:** not traced.
-- **Test:** `tests/reproductions/routines/plp48_writing_function_runs_too_often.py`, which is expected to fail.
+- **Causes:** the stored grouping key replaced its uses everywhere but in aggregates. A filter with a subquery or an outer value was not pushed into a view.
+- **Fix:** aggregates use the stored key. The value of such a subquery becomes an argument of the view, and the pushed filter refers to it.
+  `IN (SELECT ...)` is not pushed, as in PostgreSQL.
+- **Twins, fixed:** equal aggregates shared their calls; an aggregate's `ORDER BY` repeated its argument's call; `VALUES` computed the rows beyond a `LIMIT`.
+- **Cost:** none.
+- **Tests:** `test_calls_match_postgres[aggregated]` and `[filtered]`, `plp48_*.py`.

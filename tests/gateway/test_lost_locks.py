@@ -56,6 +56,12 @@ def test_advisory_lock_lasts_until_its_gateway_stops_renewing_it(shared_cluster,
     f"SELECT id FROM account WHERE id IN {tuple(range(30))} FOR UPDATE",
     "SELECT id FROM account ORDER BY phone || 'x' LIMIT 1 FOR UPDATE",
     "SET LOCAL lock_timeout = '1min'; SELECT FROM account WHERE id = 1 FOR UPDATE",
+    "SELECT balance FROM account ORDER BY phone || 'x' LIMIT 1 FOR UPDATE",
+    "SELECT b.id FROM account a JOIN account b ON b.id = a.id - 1 FOR UPDATE",
+    "SELECT FROM account WHERE id IN (1, 2) AND phone <> '+1' FOR UPDATE; SELECT lock_account(1)",
+    "SELECT id FROM account ORDER BY phone || 'x' DESC LIMIT 1 FOR UPDATE; "
+    "SELECT FROM account WHERE phone = '+1' FOR UPDATE",
+    "SAVEPOINT s; SELECT lock_account(1); ROLLBACK TO s; SELECT lock_account(1)",
     "SELECT lock_account(1)"])
 def test_write_that_passes_a_row_lock_fails_its_holder(connection, other, locking_query):
     connection.execute("CREATE OR REPLACE FUNCTION lock_account(key int) RETURNS int LANGUAGE sql "
@@ -71,6 +77,7 @@ def test_write_that_passes_a_row_lock_fails_its_holder(connection, other, lockin
 @pytest.mark.parametrize("locking_query", [
     "SELECT id FROM account ORDER BY phone || 'x' DESC LIMIT 1 FOR UPDATE",
     "SELECT FROM account WHERE id IN (1, 2) AND phone <> '+1' FOR UPDATE",
+    "SELECT FROM account a JOIN account b ON b.id = a.id + 1 FOR UPDATE OF b",
     "SAVEPOINT s; SELECT FROM account WHERE id = 1 FOR UPDATE; ROLLBACK TO s"])
 def test_write_of_a_row_that_was_only_read_does_not_fail_a_locker(connection, other, locking_query):
     connection.execute(f"BEGIN; {locking_query}")
@@ -114,6 +121,30 @@ def test_lock_timeout_ends_the_wait_for_an_advisory_lock(connection, other, func
         other.execute("BEGIN; SET LOCAL lock_timeout = 1; SELECT pg_advisory_xact_lock(3)")
     other.execute("ROLLBACK")
     connection.execute("COMMIT")
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT pg_advisory_xact_lock(4, 2)", "SELECT credit_with_lock(2)",
+    "SELECT pg_advisory_xact_lock(4, id) FROM account WHERE id = 2",
+    "SELECT pg_advisory_xact_lock(4, 2); SELECT credit_with_lock(1)"])
+def test_autocommit_statement_waits_for_an_advisory_lock(connection, other, sql):
+    connection.execute("""
+        CREATE OR REPLACE FUNCTION credit_with_lock(key int) RETURNS void LANGUAGE plpgsql AS $$
+        BEGIN
+          PERFORM pg_advisory_xact_lock(4, key);
+          UPDATE account SET balance = balance + 1 WHERE id = key;
+        END $$""")
+    other.execute(sql)
+    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(4, 2)")
+    other.execute("SELECT credit_with_lock(1), credit_with_lock(NULL)")
+    other.execute("SET lock_timeout = 1")
+    with pytest.raises(errors.LockNotAvailable):
+        other.execute(sql)
+    connection.execute("COMMIT")
+    other.execute("RESET lock_timeout")
+    other.execute(sql)
+    plan = other.execute("EXPLAIN SELECT credit_with_lock(2)").fetchall()
+    assert any(line.startswith("Requests: 1 in autocommit") for line, in plan), plan
 
 
 def test_row_lock_that_another_block_has_taken_fails_its_holder(connection, connect):

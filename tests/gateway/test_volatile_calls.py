@@ -53,7 +53,23 @@ CREATE FUNCTION count_wallets() RETURNS int LANGUAGE sql AS 'SELECT count(*)::in
      "SELECT id FROM (SELECT id, pay(id), count(*) OVER () FROM wallet) s WHERE id = 2",
      "UPDATE wallet SET due = get_due(id) + (SELECT max(due) FROM wallet w "
      "WHERE w.id < wallet.id)"],
-], ids=["sorted", "repeated", "unreached", "limited", "earlier_rows", "joined"])
+    ["SELECT pay(kind), sum(pay(kind)), max(pay(kind) + id) FROM wallet GROUP BY 1",
+     "SELECT sum(pay(id)), sum(pay(id)), avg(pay(kind))::int FROM wallet",
+     "SELECT kind, sum(pay(id)) FROM wallet GROUP BY 1 HAVING sum(pay(id)) > 0 "
+     "ORDER BY sum(pay(id))",
+     "SELECT kind, sum(pay(id)) FROM wallet GROUP BY 1 ORDER BY -sum(pay(id))",
+     "SELECT array_agg(pay(id) ORDER BY pay(id) DESC), array_agg(id ORDER BY pay(due)) FROM wallet",
+     "SELECT array_agg(DISTINCT pay(kind) ORDER BY pay(kind)) FROM wallet"],
+    ["SELECT * FROM (SELECT id, pay(id) FROM wallet) s WHERE id = (SELECT max(id) FROM kind)",
+     "SELECT * FROM (SELECT id, pay(id) FROM wallet UNION ALL SELECT id, pay(-id) FROM kind) s "
+     "WHERE id + 1 = (SELECT 3)",
+     "SELECT (SELECT paid FROM (SELECT id, pay(id) AS paid FROM wallet) s WHERE s.id = k.id) "
+     "FROM kind k",
+     "SELECT * FROM (VALUES (pay(1)), (pay(2)), (pay(3))) v LIMIT 2",
+     "SELECT count(*) FROM (SELECT 1 FROM generate_series(1, 5) n, LATERAL pay(n) p "
+     "LEFT JOIN kind k ON k.id = p LIMIT 2) s"],
+], ids=["sorted", "repeated", "unreached", "limited", "earlier_rows", "joined", "aggregated",
+        "filtered"])
 def test_calls_match_postgres(routines, statements):
     routines.define(SCHEMA)
     routines.connections[0].execute("ANALYZE")

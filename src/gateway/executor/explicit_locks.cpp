@@ -8,9 +8,13 @@
 namespace tessdb::gateway {
 namespace {
 
-// The commit repeats each of them.
-constexpr std::size_t kMaxLockCheckCount = 4096;
 constexpr Duration kLeasePollInterval = 2ms;
+
+// `read` is from make_version_read.
+ConflictKey compute_lock_key(const Step& read) {
+  return BoundOperation(*read.table->definition, read.operation->operation, read.values)
+      .get_lock_key();
+}
 
 }  // namespace
 
@@ -60,14 +64,9 @@ SqlTransaction::Evaluation SqlTransaction::evaluate_leasing_read() {
   return evaluation;
 }
 
-void SqlTransaction::add_lock_checks(const SqlTablePointer& table, std::vector<PrimaryKey> keys) {
-  keys.resize(std::min(keys.size(), kMaxLockCheckCount));
-  CoveringReadFactory factory;
-  std::vector<Step> reads;
-  reads.reserve(keys.size());
+void SqlTransaction::add_lock_checks(std::vector<Step> reads) {
   Selection selection;
-  for (PrimaryKey& key : keys) {
-    Step& read = reads.emplace_back(factory.make_version_read(table, std::move(key)));
+  for (Step& read : reads) {
     read.lease_mode = LeaseMode::kNone;
     selection.push_back({&read});
   }
@@ -82,39 +81,42 @@ void SqlTransaction::add_lock_checks(const SqlTablePointer& table, std::vector<P
 }
 
 void SqlTransaction::add_lock_check(Step read, const OperationResult& result) {
-  const ConflictKey key =
-      BoundOperation(*read.table->definition, read.operation->operation, read.values)
-          .get_lock_key();
+  const ConflictKey key = compute_lock_key(read);
   read.lock_key = key;
   read.fingerprint = result.get_fingerprint().data;
   unconfirmed_lock_checks_.insert_or_assign(key, std::move(read));
 }
 
-void SqlTransaction::confirm_row_locks(std::span<const ConflictKey> keys) {
-  const std::size_t previous_count = lock_checks_.size();
-  for (const ConflictKey key : keys) {
-    if (auto check = unconfirmed_lock_checks_.extract(key);
-        check && lock_checks_.size() < kMaxLockCheckCount) {
-      lock_checks_.push_back(std::move(check.mapped()));
+void SqlTransaction::confirm_row_locks(std::vector<LockedRow> rows) {
+  CoveringReadFactory factory;
+  std::set<ConflictKey> keys;
+  // The query has leased none of these rows, because they are many or were locked before.
+  std::vector<Step> missing_reads;
+  for (auto& [table, primary_key] : rows) {
+    Step read = factory.make_version_read(table, std::move(primary_key));
+    const ConflictKey key = compute_lock_key(read);
+    const bool is_leased = unconfirmed_lock_checks_.contains(key);
+    if (lock_checks_.size() + keys.size() < kMaxLockCheckCount &&
+        !checked_lock_keys_.contains(key) &&
+        (is_leased || (leases_ != nullptr && row_locks_.is_last_owner(key))) &&
+        keys.insert(key).second && !is_leased) {
+      missing_reads.push_back(std::move(read));
     }
   }
+  add_lock_checks(std::move(missing_reads));
+  const std::size_t previous_count = lock_checks_.size();
+  for (const ConflictKey key : keys) {
+    lock_checks_.push_back(std::move(unconfirmed_lock_checks_.at(key)));
+  }
+  checked_lock_keys_.merge(keys);
   unconfirmed_lock_checks_.clear();
   if (can_outlive_error_ && lock_checks_.size() > previous_count) {
     add_undo_action([this, previous_count] {
-      lock_checks_.erase(lock_checks_.begin() + static_cast<std::ptrdiff_t>(previous_count),
-                         lock_checks_.end());
+      for (; lock_checks_.size() > previous_count; lock_checks_.pop_back()) {
+        checked_lock_keys_.erase(lock_checks_.back().lock_key);
+      }
     });
   }
-}
-
-void SqlTransaction::confirm_all_row_locks(std::size_t row_count) {
-  std::vector<ConflictKey> keys;
-  if (unconfirmed_lock_checks_.size() == row_count) {
-    for (const auto& [key, check] : unconfirmed_lock_checks_) {
-      keys.push_back(key);
-    }
-  }
-  confirm_row_locks(keys);
 }
 
 SqlTransaction::Evaluation SqlTransaction::submit_checked_steps(Selection selection, Mode mode) {

@@ -1,6 +1,5 @@
 #include "gateway/executor/hash_join.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,28 +23,30 @@ std::optional<std::string> compute_join_key(const ExpressionList& values, RowVie
 
 }  // namespace
 
-void join_by_hash(const Source& source, const RowBuffer& inputs, const RowBuffer& table_rows,
-                  const ExecutionContext& context, RowConsumer consume) {
-  boost::unordered_flat_map<std::string, std::vector<std::size_t>> rows_by_key;
-  for (std::size_t index = 0; index < table_rows.size(); ++index) {
-    if (auto key = compute_join_key(source.hash_keys, table_rows[index], context.evaluator)) {
-      rows_by_key[*std::move(key)].push_back(index);
+HashJoin::HashJoin(const Source& source, RowBuffer table_rows, const ExecutionContext& context)
+    : source_(source), table_rows_(std::move(table_rows)), context_(context) {
+  for (std::size_t index = 0; index < table_rows_.size(); ++index) {
+    if (auto key = compute_join_key(source_.hash_keys, table_rows_[index], context_.evaluator)) {
+      rows_by_key_[*std::move(key)].push_back(index);
       check_memory_growth();
     }
   }
+}
+
+void HashJoin::join_rows(const RowBuffer& inputs, RowConsumer consume) const {
   std::vector<ValueView> row;
-  for (std::size_t input_index = 0; input_index < inputs.size() && !rows_by_key.empty();
+  for (std::size_t input_index = 0; input_index < inputs.size() && !rows_by_key_.empty();
        ++input_index) {
-    const auto key = compute_join_key(source.probe_keys, inputs[input_index], context.evaluator);
-    const auto matches = key ? rows_by_key.find(*key) : rows_by_key.end();
-    if (matches == rows_by_key.end()) {
+    const auto key = compute_join_key(source_.probe_keys, inputs[input_index], context_.evaluator);
+    const auto matches = key ? rows_by_key_.find(*key) : rows_by_key_.end();
+    if (matches == rows_by_key_.end()) {
       continue;
     }
     row.assign(inputs[input_index].begin(), inputs[input_index].end());
     for (const std::size_t index : matches->second) {
-      context.task.yield_periodically();
-      for (const std::uint32_t row_index : source.read.value().result_indexes) {
-        row[row_index] = table_rows[index][row_index];
+      context_.task.yield_periodically();
+      for (const std::uint32_t row_index : source_.read.value().result_indexes) {
+        row[row_index] = table_rows_[index][row_index];
       }
       if (!consume(input_index, row)) {
         return;

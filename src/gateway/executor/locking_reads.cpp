@@ -146,38 +146,18 @@ class UnlockedRowReader {
 
 std::uint64_t run_locking_query(const Query& query, SqlTransaction& transaction, RowSink sink,
                                 absl::FunctionRef<std::uint64_t(RowSink)> produce) {
-  const std::optional<TableOperation> none;
-  const std::optional<TableOperation>& read =
-      query.sources.size() == 1 ? query.sources[0].read : none;
-  if (!read) {
-    const std::uint64_t row_count = produce(sink);
-    transaction.confirm_row_locks({});
-    return row_count;
-  }
-  const Table& table = read->target.get_definition();
-  const ExpressionList& values = query.output.values;
-  std::map<std::uint16_t, std::size_t> key_positions;  // In the output, by column.
-  for (std::size_t position = 0; position < query.output.columns.size(); ++position) {
-    for (const std::uint16_t column_index : table.key_columns) {
-      if (values[position]->kind == SqlExpression::Kind::kColumn &&
-          values[position]->index == read->target.offset + column_index) {
-        key_positions[column_index] = position;
-      }
-    }
-  }
-  const bool returns_keys = key_positions.size() == table.key_columns.size();
-  std::vector<ConflictKey> keys;
-  std::vector<ValueView> key_row(table.schema.columns.size());
+  std::vector<SqlTransaction::LockedRow> locked_rows;
   const std::uint64_t row_count = produce([&](RowView row) {
-    if (returns_keys) {
-      for (const auto& [column_index, position] : key_positions) {
-        key_row[column_index] = row[position];
+    for (const auto& [table, value_index] : query.locked_tables) {
+      const RowView key = row.subspan(value_index, table->definition->key_columns.size());
+      // A left join may have found no row.
+      if (!key[0].is_null() && locked_rows.size() < SqlTransaction::kMaxLockCheckCount) {
+        locked_rows.push_back({table, {key.begin(), key.end()}});
       }
-      keys.push_back(get_row_conflict_key(table, key_row));
     }
-    sink(row);
+    sink(row.first(query.output.columns.size()));
   });
-  returns_keys ? transaction.confirm_row_locks(keys) : transaction.confirm_all_row_locks(row_count);
+  transaction.confirm_row_locks(std::move(locked_rows));
   return row_count;
 }
 

@@ -16,7 +16,7 @@ void lock_rows_without_waiting(const TableOperation& read, const ExecutionContex
 void read_unlocked_rows(const Query& query, const ExecutionContext& context, RowPipeline& pipeline);
 
 // Runs a query with FOR UPDATE through `produce`, and confirms the locks of the rows that it has
-// returned. It confirms none for a join, or if it cannot tell those rows from the others.
+// returned.
 std::uint64_t run_locking_query(const Query& query, SqlTransaction& transaction, RowSink sink,
                                 absl::FunctionRef<std::uint64_t(RowSink)> produce);
 

@@ -1,5 +1,6 @@
 #include "gateway/executor/plan_executor.h"
 
+#include <map>
 #include <set>
 
 #include "gateway/executor/generated_rows.h"
@@ -77,12 +78,25 @@ bool has_nested_statements(const Plan& plan) { return plan.has_subqueries || pla
 
 // Returns true for a subquery with an effect that runs for each input row. A routine computes all
 // of its rows before the first is used, as in PostgreSQL.
-bool can_stream_call(const Source& source, std::size_t input_count) {
+bool can_stream_call(const Source& source, bool has_one_input) {
   const RowFunction& function = *source.call->row_function;
-  return function.is_volatile && function.kind == RowFunction::Kind::kQueries &&
-         function.set_operation == RowFunction::SetOperation::kUnion &&
-         (source.is_lateral || input_count == 1);
+  const bool is_streamable = function.kind == RowFunction::Kind::kValues
+                                 ? source.call->has_effect
+                                 : function.is_volatile &&
+                                       function.kind == RowFunction::Kind::kQueries &&
+                                       function.set_operation == RowFunction::SetOperation::kUnion;
+  return is_streamable && (source.is_lateral || has_one_input);
 }
+
+// The state of one execution of a query's joins.
+struct JoinState {
+  const Query& query;
+  // The row of each volatile lateral call passes all later sources before the next call.
+  bool separates_calls = false;
+  bool repeats_sources = false;  // That has begun, so later sources get their inputs in parts.
+  std::map<const Source*, HashJoin> hash_joins{};
+  std::map<const Source*, RowBuffer> call_rows{};
+};
 
 // Ends a streamed query whose reader needs no more rows.
 struct EndOfStream {
@@ -282,10 +296,12 @@ class PlanExecutor final : public RowFunctionRunner {
         pipeline.set_row_expander([&](RowView row, absl::FunctionRef<bool(RowView)> consume) {
           RowBuffer input(query.row_width);
           input.add_row(row);
-          join_source(query, query.sources.back(), input, consume);
+          JoinState state{query};
+          join_source(state, query.sources.back(), input, consume);
         });
       }
-      join_sources(query, sources, std::move(rows), [&](RowView row) {
+      JoinState state{query, must_separate_calls(query) || pipeline.has_row_limit()};
+      join_sources(state, sources, std::move(rows), [&](RowView row) {
         pipeline.add_row(row);
         return !pipeline.is_complete();
       });
@@ -293,27 +309,87 @@ class PlanExecutor final : public RowFunctionRunner {
     return pipeline.finish_rows();
   }
 
-  // `rows` has at most one row. Only the last source passes its rows on as it finds them.
-  void join_sources(const Query& query, std::span<const Source> sources, RowBuffer rows,
+  // Returns true if it can be observed that the calls for a batch of rows precede what follows
+  // them. Otherwise the later tables are read with one request for all rows.
+  [[nodiscard]] bool must_separate_calls(const Query& query) const {
+    return query.has_several_effects || query.is_streamed || parent_ != nullptr;
+  }
+
+  // Only the last source passes its rows on as it finds them. Returns false as soon as `consume`
+  // does.
+  bool join_sources(JoinState& state, std::span<const Source> sources, RowBuffer rows,
                     absl::FunctionRef<bool(RowView)> consume) {
     if (sources.empty()) {
-      return rows.size() > 0 ? void(consume(rows[0])) : void();
+      return rows.size() == 0 || consume(rows[0]);
     }
-    for (const Source& source : sources.first(sources.size() - 1)) {
+    const Query& query = state.query;
+    for (;; sources = sources.subspan(1)) {
+      if (sources[0].is_volatile_lateral_call() && rows.size() > 0) {
+        if (!read_hashed_tables(state, sources)) {
+          return true;
+        }
+        if (state.separates_calls && rows.size() > 1) {
+          return join_each_row(state, sources, rows, consume);
+        }
+      }
+      if (sources.size() == 1) {
+        return join_source(state, sources[0], rows, consume);
+      }
       RowBuffer joined_rows(query.row_width);
-      join_source(query, source, rows, [&](RowView row) {
+      join_source(state, sources[0], rows, [&](RowView row) {
         joined_rows.add_row(row);
         check_rows(joined_rows, query.write ? "the write" : "the join");
         return true;
       });
       rows = std::move(joined_rows);
+      if (!state.repeats_sources) {
+        state.hash_joins.erase(sources.data());
+        state.call_rows.clear();
+      }
     }
-    join_source(query, sources.back(), rows, consume);
   }
 
-  // `consume` returns false if it needs no more rows.
-  void join_source(const Query& query, const Source& source, const RowBuffer& inputs,
+  bool join_each_row(JoinState& state, std::span<const Source> sources, const RowBuffer& rows,
+                     absl::FunctionRef<bool(RowView)> consume) {
+    state.repeats_sources = true;
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      RowBuffer input(state.query.row_width);
+      input.add_row(rows[index]);
+      if (!join_sources(state, sources, std::move(input), consume)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  // They precede the first call, whose writes they must not see. Returns false if the join is
+  // empty.
+  bool read_hashed_tables(JoinState& state, std::span<const Source> sources) {
+    return std::ranges::all_of(sources, [&](const Source& source) {
+      return !source.is_hashed || !get_hash_join(state, source).is_empty() || source.is_outer;
+    });
+  }
+
+  // Reads the table only once.
+  const HashJoin& get_hash_join(JoinState& state, const Source& source) {
+    if (!state.hash_joins.contains(&source)) {
+      RowBuffer null_row(state.query.row_width);
+      RowBuffer table_rows(state.query.row_width);
+      null_row.add_null_row();
+      read_table(state.query, source, null_row, [&](std::size_t /*input_index*/, RowView row) {
+        table_rows.add_row(row);
+        check_rows(table_rows, "the join");
+        return true;
+      });
+      state.hash_joins.try_emplace(&source, source, std::move(table_rows), context_);
+    }
+    return state.hash_joins.at(&source);
+  }
+
+  // `consume` returns false if it needs no more rows, and then so does this function.
+  bool join_source(JoinState& state, const Source& source, const RowBuffer& inputs,
                    absl::FunctionRef<bool(RowView)> consume) {
+    const Query& query = state.query;
     ExpressionEvaluator& evaluator = context_.evaluator;
     std::vector<bool> is_matched(source.is_outer ? inputs.size() : 0);
     bool needs_rows = true;
@@ -331,28 +407,21 @@ class PlanExecutor final : public RowFunctionRunner {
       return consume_joined(row);
     };
     if (source.is_hashed) {
-      RowBuffer null_row(query.row_width);
-      RowBuffer table_rows(query.row_width);
-      null_row.add_null_row();
       if (inputs.size() > 0) {
-        read_table(query, source, null_row, [&](std::size_t /*input_index*/, RowView row) {
-          table_rows.add_row(row);
-          check_rows(table_rows, "the join");
-          return true;
-        });
+        get_hash_join(state, source).join_rows(inputs, consume_candidate);
       }
-      join_by_hash(source, inputs, table_rows, context_, consume_candidate);
     } else if (source.read) {
       defer_rows(query, consume_candidate,
                  [&](RowConsumer consumer) { read_table(query, source, inputs, consumer); });
     } else {
-      read_computed_rows(source, inputs, consume_candidate);
+      read_computed_rows(state, source, inputs, consume_candidate);
     }
     for (std::size_t index = 0; index < is_matched.size(); ++index) {
       if (!is_matched[index]) {
         consume_joined(inputs[index]);
       }
     }
+    return needs_rows;
   }
 
   // A transaction cannot start a request while it passes on the rows of another one.
@@ -402,10 +471,18 @@ class PlanExecutor final : public RowFunctionRunner {
   }
 
   void run_call(const SqlExpression& call, RowView input, RowSink sink) {
-    const std::vector<Value> arguments =
-        context_.evaluator.evaluate_expressions(call.operands, input);
-    run_function(*call.row_function, std::vector<ValueView>(arguments.begin(), arguments.end()),
-                 sink);
+    const RowFunction& function = *call.row_function;
+    const auto run_with_operands = [&](const ExpressionList& operands) {
+      const std::vector<Value> arguments = context_.evaluator.evaluate_expressions(operands, input);
+      run_function(function, std::vector<ValueView>(arguments.begin(), arguments.end()), sink);
+    };
+    if (function.kind != RowFunction::Kind::kValues || !call.has_effect) {
+      return run_with_operands(call.operands);
+    }
+    const std::ptrdiff_t width = std::ssize(function.columns);
+    for (auto row = call.operands.begin(); row != call.operands.end(); row += width) {
+      run_with_operands({row, row + width});
+    }
   }
 
   RowBuffer compute_call_rows(const SqlExpression& call, RowView input) {
@@ -418,14 +495,15 @@ class PlanExecutor final : public RowFunctionRunner {
   }
 
   // `source` is a call or the result of a WITH query.
-  void read_computed_rows(const Source& source, const RowBuffer& inputs, RowConsumer consume) {
+  void read_computed_rows(JoinState& state, const Source& source, const RowBuffer& inputs,
+                          RowConsumer consume) {
     const PlanExecutor* owner = this;
     for (std::size_t depth = 0; depth < source.query_depth; ++depth) {
       owner = owner->parent_;
     }
-    const bool is_streamed = source.call ? can_stream_call(source, inputs.size())
-                                         : owner->plan_.queries[source.query_index].is_streamed;
-    std::optional<RowBuffer> call_rows;
+    const bool is_streamed =
+        source.call ? can_stream_call(source, inputs.size() == 1 && !state.repeats_sources)
+                    : owner->plan_.queries[source.query_index].is_streamed;
     std::vector<ValueView> row;
     for (std::size_t input_index = 0; input_index < inputs.size(); ++input_index) {
       row.assign(inputs[input_index].begin(), inputs[input_index].end());
@@ -444,10 +522,12 @@ class PlanExecutor final : public RowFunctionRunner {
         }
         continue;
       }
-      if (source.call && (source.is_lateral || input_index == 0)) {
-        call_rows = compute_call_rows(*source.call, inputs[input_index]);
+      if (source.call && (source.is_lateral || !state.call_rows.contains(&source))) {
+        state.call_rows.insert_or_assign(&source,
+                                         compute_call_rows(*source.call, inputs[input_index]));
       }
-      const RowBuffer& result = call_rows ? *call_rows : owner->results_[source.query_index];
+      const RowBuffer& result =
+          source.call ? state.call_rows.at(&source) : owner->results_[source.query_index];
       for (std::size_t index = 0; index < result.size(); ++index) {
         if (!consume_values(result[index])) {
           return;
@@ -466,7 +546,8 @@ class PlanExecutor final : public RowFunctionRunner {
       row_writer_ = &writer.emplace(query, context_, defers_rows_, consume);
     }
     RowBuffer inputs(query.row_width);
-    join_sources(query, query.sources, std::move(first_row), [&](RowView row) {
+    JoinState state{query, query.writes_each_row || query.has_several_effects};
+    join_sources(state, query.sources, std::move(first_row), [&](RowView row) {
       if (writer) {
         writer->add_input(row);
       } else {

@@ -175,7 +175,7 @@ void RowPipeline::emit_row() {
   } else if (row_count_ < limit_) {
     ++row_count_;
     if (query_.returns_rows) {
-      sink_(RowView(values_).first(plan_.columns.size()));
+      sink_(RowView(values_).first(query_.locks_rows ? values_.size() : plan_.columns.size()));
     }
   }
 }

@@ -12,6 +12,7 @@ class RowPipeline {
   // Passes the rows of the postponed source for a row to a consumer, until that returns false.
   using RowExpander = std::function<void(RowView, absl::FunctionRef<bool(RowView)>)>;
 
+  // With Query::locks_rows, `sink` receives all of OutputPlan::values.
   RowPipeline(const Query& query, ExpressionEvaluator& evaluator, RowSink sink);
 
   // Acts as a further LIMIT. Precondition: no row has been added.
@@ -25,6 +26,7 @@ class RowPipeline {
   [[nodiscard]] bool is_complete() const {
     return row_count_ >= limit_ && (limit_ == 0 || !plan_.is_distinct || !query_.has_effect);
   }
+  [[nodiscard]] bool has_row_limit() const { return limit_ < INT64_MAX; }
   // Returns LIMIT plus OFFSET. Precondition: no row has been added.
   [[nodiscard]] std::uint64_t get_needed_row_count() const { return limit_ + offset_; }
   // Returns the number of output rows.

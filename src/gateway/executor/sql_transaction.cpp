@@ -275,11 +275,8 @@ void SqlTransaction::share_table_lock(const SqlTable& table) {
 
 // A common order avoids deadlocks among single statements.
 void SqlTransaction::lease_rows(const SqlTablePointer& table, std::vector<PrimaryKey> keys) {
-  if (leases_ == nullptr) {
+  if (leases_ == nullptr || keys.size() > kMaxLeasedRowCount) {
     return;
-  }
-  if (keys.size() > kMaxLeasedRowCount) {
-    return add_lock_checks(table, std::move(keys));
   }
   CoveringReadFactory factory;
   std::map<std::string, Step> reads;

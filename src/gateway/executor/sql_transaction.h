@@ -36,6 +36,13 @@ class SqlTransaction {
     std::size_t end = 0;
   };
 
+  struct LockedRow {
+    SqlTablePointer table;
+    PrimaryKey key;
+  };
+
+  static constexpr std::size_t kMaxLockCheckCount = 4096;  // The commit repeats each of them.
+
   struct Request {
     PreparedTransaction program;
     std::vector<ValueView> parameters{};
@@ -83,11 +90,9 @@ class SqlTransaction {
   // Extends the locks of these rows to the cluster, unless there are too many. A session takes them
   // after those of its gateway, which avoids deadlocks between the two.
   void lease_rows(const SqlTablePointer& table, std::vector<PrimaryKey> keys);
-  // A query locks the rows that it reads, but promises that only for those that it returns. These
-  // end such a query, and make the commit depend on the locks of `keys`, or on all new ones if
-  // there are `row_count` of them.
-  void confirm_row_locks(std::span<const ConflictKey> keys);
-  void confirm_all_row_locks(std::size_t row_count);
+  // A query locks the rows that it reads, but promises that only for those that it returns. This
+  // ends such a query, and makes the commit depend on the locks that it holds for `rows`.
+  void confirm_row_locks(std::vector<LockedRow> rows);
   // Takes both locks of a row. Returns false, with neither, if another session has one of them.
   bool try_lock_row(const SqlTablePointer& table, ConflictKey lock_key, PrimaryKey key);
 
@@ -296,8 +301,8 @@ class SqlTransaction {
   // explicit_locks.cpp
   // `read` is from make_version_read.
   Status lease_row(Step read, LeaseMode mode);
-  // For rows without leases.
-  void add_lock_checks(const SqlTablePointer& table, std::vector<PrimaryKey> keys);
+  // For rows without leases. `reads` are from make_version_read.
+  void add_lock_checks(std::vector<Step> reads);
   void add_lock_check(Step read, const OperationResult& result);
   // Like submit_steps. After require_explicit_locks, it fails if a locked row has been written.
   Evaluation submit_checked_steps(Selection selection, Mode mode);
@@ -358,6 +363,7 @@ class SqlTransaction {
   RowLockSet row_locks_;
   std::map<ConflictKey, RowLockSet> table_locks_;  // A shared lock for each table with row locks.
   std::vector<Step> lock_checks_;  // Of the locked rows. Like the locks, they outlast a restart.
+  std::set<ConflictKey> checked_lock_keys_;  // Of `lock_checks_`.
   std::map<ConflictKey, Step> unconfirmed_lock_checks_;
   std::optional<AdvisoryLocks> advisory_locks_;
   std::vector<std::function<void()>> undo_actions_;

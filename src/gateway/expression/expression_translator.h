@@ -31,6 +31,8 @@ class ExpressionTranslator : public TypeRules {
 
   // Aggregate calls are appended to `aggregates`, and are an error while it is null.
   void collect_aggregates(std::vector<Aggregate>* aggregates) { aggregates_ = aggregates; }
+  // While this is set, an aggregate with a volatile argument is the same as an earlier equal one.
+  void set_shares_volatile_aggregates(bool is_enabled) { shares_volatile_aggregates_ = is_enabled; }
   // Likewise for window functions. `definitions` are those of the WINDOW clause.
   void collect_windows(std::vector<WindowCall>* windows, std::vector<ParseNode> definitions = {}) {
     windows_ = windows;
@@ -129,7 +131,7 @@ class ExpressionTranslator : public TypeRules {
   // Returns the array of `value` for the rows with `filter`, in the order that `node` requests.
   // DISTINCT compares `argument`, from which `value` is computed.
   ExpressionPointer collect_values(const ParseNode& node, const ExpressionPointer& value,
-                                   const ExpressionPointer& argument,
+                                   const ExpressionPointer& argument, ExpressionList inputs,
                                    const ExpressionPointer& filter,
                                    std::vector<Aggregate>& aggregates);
   ExpressionPointer translate_next_value(const ParseNode& argument);
@@ -144,6 +146,7 @@ class ExpressionTranslator : public TypeRules {
   NameScope& scope_;
   SubqueryPlanner* planner_;  // Null in a table definition.
   std::vector<Aggregate>* aggregates_ = nullptr;
+  bool shares_volatile_aggregates_ = false;
   std::vector<WindowCall>* windows_ = nullptr;
   std::vector<ParseNode> named_windows_;
   int default_depth_ = 0;  // Of the default values of parameters, which may call routines.

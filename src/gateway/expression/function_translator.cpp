@@ -275,7 +275,7 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
   }
   if (name == "array_agg") {
     const ExpressionPointer value = resolve_unknown(arguments[0]);
-    return collect_values(node, value, value, filter, *aggregates);
+    return collect_values(node, value, value, {value}, filter, *aggregates);
   }
   const auto make_text = [](std::string_view text) { return make_literal(text, kText); };
   if (name == "string_agg") {
@@ -289,8 +289,8 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
         make_operator(Opcode::kNot, kBool, {make_operator(Opcode::kIsNull, kBool, {text})});
     return make_scalar_call(
         "$join_array",
-        {collect_values(node, text, text, make_operator(Opcode::kAnd, kBool, {filter, has_text}),
-                        *aggregates),
+        {collect_values(node, text, text, {text},
+                        make_operator(Opcode::kAnd, kBool, {filter, has_text}), *aggregates),
          make_operator(Opcode::kCoalesce, kText, {separator, make_text("")})});
   }
   const ExpressionPointer json = apply_function(name.starts_with("jsonb") ? "to_jsonb" : "to_json",
@@ -315,8 +315,8 @@ ExpressionPointer ExpressionTranslator::translate_collection(const ParseNode& no
   }
   const ExpressionPointer argument = resolve_unknown(arguments[0]);
   const bool is_ordered = !is_object && get_sort_value(argument)->type.is_comparable();
-  const ExpressionPointer elements =
-      collect_values(node, element, is_ordered ? argument : element, filter, *aggregates);
+  const ExpressionPointer elements = collect_values(node, element, is_ordered ? argument : element,
+                                                    arguments, filter, *aggregates);
   ExpressionPointer text =
       make_scalar_call("$join_texts", {make_text(""), make_text(is_object ? "{ " : "["),
                                        make_scalar_call("$join_array", {elements, make_text(", ")}),
@@ -346,16 +346,14 @@ ExpressionPointer ExpressionTranslator::translate_percentile(const ParseNode& no
   for (ExpressionPointer& argument : arguments) {
     argument = convert_type(argument, kFloat8, CastContext::kImplicit, "percentile_cont");
   }
-  return make_scalar_call("$percentile", {collect_values(node, arguments[1], arguments[1],
+  return make_scalar_call("$percentile", {collect_values(node, arguments[1], arguments[1], {},
                                                          make_literal(true, kBool), *aggregates),
                                           arguments[0]});
 }
 
-ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
-                                                       const ExpressionPointer& value,
-                                                       const ExpressionPointer& argument,
-                                                       const ExpressionPointer& filter,
-                                                       std::vector<Aggregate>& aggregates) {
+ExpressionPointer ExpressionTranslator::collect_values(
+    const ParseNode& node, const ExpressionPointer& value, const ExpressionPointer& argument,
+    ExpressionList inputs, const ExpressionPointer& filter, std::vector<Aggregate>& aggregates) {
   if (!value->type.is_storable()) {
     throw_unsupported("an array of " + to_string(value->type));
   }
@@ -363,7 +361,13 @@ ExpressionPointer ExpressionTranslator::collect_values(const ParseNode& node,
   std::vector<SortKey> keys;
   for (const ParseNode& item : node.get_list("agg_order")) {
     keys.push_back(translate_sort_key(item, fields.size()));
-    fields.push_back(get_sort_value(resolve_unknown(translate_node(item["node"]))));
+    // As in PostgreSQL, a key that equals the argument or an earlier key has its value.
+    const ExpressionPointer key = resolve_unknown(translate_node(item["node"]));
+    const auto equal_input = std::ranges::find_if(
+        inputs, [&](const ExpressionPointer& input) { return is_same_expression(*input, *key); });
+    fields.push_back(get_sort_value(equal_input != inputs.end()
+                                        ? relabel_type(*equal_input, key->type)
+                                        : inputs.emplace_back(key)));
     if (!fields.back()->type.is_comparable()) {
       throw_unsupported("ORDER BY with a value of type " + to_string(fields.back()->type));
     }
@@ -445,7 +449,8 @@ ExpressionPointer ExpressionTranslator::add_aggregate(AggregateKind kind, bool i
   }
   for (const Aggregate& other : *aggregates_) {
     if (other.kind == kind && other.is_distinct == aggregate.is_distinct &&
-        other.result->type == type && is_same_expression(*other.argument, *aggregate.argument)) {
+        other.result->type == type && (shares_volatile_aggregates_ || !argument->is_volatile) &&
+        is_same_expression(*other.argument, *aggregate.argument)) {
       return other.result;
     }
   }

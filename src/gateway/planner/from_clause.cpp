@@ -69,6 +69,11 @@ void add_hash_key(const SqlExpression& conjunct, SourceSet bit, Source& source) 
   }
 }
 
+bool selects_one_row(const AccessPath& path) {
+  return !path.has_several_keys() &&
+         (path.kind == KeyKind::kPrimary || path.kind == KeyKind::kUnique);
+}
+
 std::string get_alias(const ParseNode& relation) {
   return std::string(relation["alias"] ? relation["alias"].get_text("aliasname")
                                        : relation.get_text("relname"));
@@ -319,21 +324,67 @@ void FromClause::add_condition(const ParseNode& where_clause) {
 
 AccessPath FromClause::choose_path(const Item& item, SourceSet known_sources) const {
   if (!item.builder) {
-    return {.rank = item.source.is_lateral && item.source.call->has_effect
-                        ? rank_volatile_call(item, known_sources)
-                        : kQueryResultRank};
+    return {.rank = item.is_volatile_call() ? rank_volatile_call(item, known_sources)
+                                            : kQueryResultRank};
   }
   return choose_access_path(item.builder->result.target,
                             item.source.is_outer ? item.outer_conjuncts : conjuncts_, known_sources,
                             state_.policy);
 }
 
-// It follows the sources that are written before it, except a table whose key it computes.
+// Returns `call`, the sources of its arguments, and those that are connected to them by a condition
+// or an argument among the sources before it.
+SourceSet FromClause::find_call_inputs(const Item& call) const {
+  std::vector<SourceSet> edges;
+  for (const Item& item : std::span(items_).first(&call - items_.data())) {
+    edges.push_back(item.bit | item.required_sources |
+                    (item.source.is_outer ? item.earlier_sources : 0));
+  }
+  for (const ExpressionPointer& conjunct : conjuncts_) {
+    if ((conjunct->sources & ~call.earlier_sources) == 0) {
+      edges.push_back(conjunct->sources);
+    }
+  }
+  SourceSet inputs = call.bit | call.required_sources;
+  for (const ExpressionPointer& conjunct : call.outer_conjuncts) {
+    inputs |= conjunct->sources;
+  }
+  for (SourceSet previous = 0; std::exchange(previous, inputs) != inputs;) {
+    for (const SourceSet edge : edges) {
+      inputs |= (edge & inputs) != 0 ? edge : 0;
+    }
+  }
+  return inputs;
+}
+
+// Such a source, like the target of UPDATE ... FROM, would only repeat the calls.
+void FromClause::postpone_unconnected_sources() {
+  const auto update_earlier_sources = [&] {
+    SourceSet sources = 0;
+    for (Item& item : items_) {
+      item.earlier_sources = std::exchange(sources, sources | item.bit);
+    }
+  };
+  update_earlier_sources();
+  for (auto call = items_.begin(); call != items_.end(); ++call) {
+    if (call->is_volatile_call()) {
+      const SourceSet inputs = find_call_inputs(*call);
+      std::stable_partition(items_.begin(), call + 1,
+                            [&](const Item& item) { return (item.bit & inputs) != 0; });
+      update_earlier_sources();
+    }
+  }
+}
+
+// It follows the sources that are written before it, except a table whose key it computes, and each
+// table of which constants select one row.
 int FromClause::rank_volatile_call(const Item& item, SourceSet known_sources) const {
   const bool waits_for_source = std::ranges::any_of(items_, [&](const Item& other) {
     const bool needs_key = other.builder && !choose_path(other, known_sources).has_key() &&
                            choose_path(other, known_sources | item.bit).has_key();
-    return other.bit < item.bit && (other.bit & known_sources) == 0 && !needs_key;
+    return (other.bit & known_sources) == 0 &&
+           (((other.bit & item.earlier_sources) != 0 && !needs_key) ||
+            (other.builder && !other.source.is_outer && selects_one_row(choose_path(other, 0))));
   });
   return waits_for_source ? -1 : kQueryResultRank;
 }
@@ -343,8 +394,7 @@ int FromClause::rank_volatile_call(const Item& item, SourceSet known_sources) co
 // scanned.
 bool FromClause::waits_for_volatile_call(const Item& item, SourceSet known_sources) const {
   const auto call = std::ranges::find_if(items_, [&](const Item& other) {
-    return other.bit < item.bit && (other.bit & known_sources) == 0 && other.source.is_lateral &&
-           other.source.call->has_effect;
+    return (other.bit & item.earlier_sources & ~known_sources) != 0 && other.is_volatile_call();
   });
   if (call == items_.end()) {
     return false;
@@ -354,15 +404,14 @@ bool FromClause::waits_for_volatile_call(const Item& item, SourceSet known_sourc
     if (!path.has_key()) {
       return true;
     }
-    if (!path.has_several_keys() &&
-        (path.kind == KeyKind::kPrimary || path.kind == KeyKind::kUnique)) {
+    if (selects_one_row(path)) {
       return false;
     }
   } else if (item.source.is_lateral) {
     return true;
   }
   return std::ranges::none_of(items_, [&](const Item& other) {
-    return other.bit < call->bit && (other.bit & known_sources) == 0 && other.builder &&
+    return (other.bit & call->earlier_sources & ~known_sources) != 0 && other.builder &&
            !choose_path(other, known_sources).has_key() &&
            choose_path(other, known_sources | item.bit).has_key();
   });
@@ -376,6 +425,7 @@ void FromClause::plan_joins() {
                           std::not_fn(&SqlExpression::has_effect));
   };
   postpone_effects(conjuncts_);
+  postpone_unconnected_sources();
   SourceSet inner_sources = 0;
   for (Item& item : items_) {
     postpone_effects(item.outer_conjuncts);
@@ -453,9 +503,7 @@ void FromClause::assign_conjuncts(Item& item, SourceSet known_sources, bool is_l
     if (access != nullptr && std::ranges::count(access->implied_conjuncts, conjunct) > 0) {
       continue;
     }
-    const bool has_one_row =
-        access != nullptr && !access->has_several_keys() &&
-        (access->kind == KeyKind::kPrimary || access->kind == KeyKind::kUnique);
+    const bool has_one_row = access != nullptr && selects_one_row(*access);
     const ExpressionPointer filter = has_one_row ? conjunct : convert_long_list(conjunct);
     const bool is_pushed =
         access != nullptr && filter->is_pushable(item.bit) &&
@@ -472,6 +520,16 @@ TableOperationBuilder* FromClause::find_single_read() {
   return items_.size() == 1 && items_[0].builder && items_[0].source.join_filter.empty()
              ? &*items_[0].builder
              : nullptr;
+}
+
+std::vector<TableReference> FromClause::list_tables(const std::vector<std::string>& aliases) const {
+  std::vector<TableReference> tables;
+  for (const Item& item : items_) {
+    if (item.builder && (aliases.empty() || std::ranges::count(aliases, item.source.alias) > 0)) {
+      tables.push_back(item.builder->result.target);
+    }
+  }
+  return tables;
 }
 
 bool FromClause::is_determined_by(const SqlExpression& column, const ExpressionList& keys) const {

@@ -45,6 +45,9 @@ class FromClause {
   // Returns the read of the only source if that is a table and the cluster evaluates all of its
   // conditions, and otherwise null. Precondition: plan_joins has run.
   TableOperationBuilder* find_single_read();
+  // Returns the tables with one of `aliases`, or all if there is none.
+  [[nodiscard]] std::vector<TableReference> list_tables(
+      const std::vector<std::string>& aliases) const;
   // Returns true if `keys` include the primary key of the table of `column`.
   [[nodiscard]] bool is_determined_by(const SqlExpression& column,
                                       const ExpressionList& keys) const;
@@ -53,11 +56,14 @@ class FromClause {
 
  private:
   struct Item {
+    [[nodiscard]] bool is_volatile_call() const { return source.is_volatile_lateral_call(); }
+
     Source source;
     SourceSet bit = 0;
     std::optional<TableOperationBuilder> builder{};
     ExpressionList outer_conjuncts{};  // The ON clause of a left join.
     SourceSet required_sources = 0;    // They must precede it.
+    SourceSet earlier_sources = 0;     // In the order from which plan_joins starts.
     ExpressionList conjuncts{};        // Those that are assigned to it.
     bool is_in_select_list = false;
   };
@@ -76,6 +82,9 @@ class FromClause {
   ExpressionPointer merge_columns(const std::vector<std::string>& names, std::size_t left_begin,
                                   std::size_t right_begin);
   [[nodiscard]] AccessPath choose_path(const Item& item, SourceSet known_sources) const;
+  [[nodiscard]] SourceSet find_call_inputs(const Item& call) const;
+  // Moves each source that cannot exclude a row of a volatile call's arguments after that call.
+  void postpone_unconnected_sources();
   // `item` is a function that must run only for the rows that the other sources let pass.
   [[nodiscard]] int rank_volatile_call(const Item& item, SourceSet known_sources) const;
   [[nodiscard]] bool waits_for_volatile_call(const Item& item, SourceSet known_sources) const;

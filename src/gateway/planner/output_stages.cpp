@@ -104,6 +104,9 @@ void store_volatile_keys(OutputPlan& output, NameScope& scope) {
   ExpressionReferences group_uses = uses;
   std::ranges::copy(window_keys, std::back_inserter(group_uses));
   add_references(output.group_filter, group_uses);
+  for (Aggregate& aggregate : output.aggregates) {
+    group_uses.push_back(&aggregate.argument);
+  }
   store_keys(group_keys, group_uses, scope, output.group_stages);
   store_keys(window_keys, uses, scope, output.window_stages);
   store_sort_keys(output, scope);

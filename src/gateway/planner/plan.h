@@ -15,7 +15,7 @@ struct OutputPlan {
   [[nodiscard]] bool combines_rows() const { return is_grouped || !windows.empty(); }
 
   std::vector<OutputColumn> columns;
-  ExpressionList values;  // Those of `columns`, and then other sort keys.
+  ExpressionList values;  // Those of `columns`, and then other sort keys and locked keys.
   bool is_grouped = false;
   // These compute each volatile key once: before grouping, before the windows and before `values`.
   RowStages group_stages;
@@ -44,6 +44,8 @@ enum class LockWait : std::uint8_t { kBlock, kSkip, kFail };
 
 // An item of a FROM clause. It is joined to each row of the earlier ones.
 struct Source {
+  [[nodiscard]] bool is_volatile_lateral_call() const { return is_lateral && call->has_effect; }
+
   std::string alias;
   std::optional<TableOperation> read;
   ExpressionPointer call{};  // A SqlFunction::kCall, in place of `read`.
@@ -66,6 +68,12 @@ struct Source {
   ExpressionList conjuncts{};
 };
 
+// A table of FOR UPDATE. OutputPlan::values has its primary key from `value_index` on.
+struct LockedTable {
+  SqlTablePointer table;
+  std::size_t value_index = 0;
+};
+
 struct TriggerCall {
   ExpressionPointer call;
   // Null for a foreign key, which needs only one call for equal arguments.
@@ -82,6 +90,7 @@ struct Query {
   std::vector<Source> sources;
   bool locks_rows = false;  // FOR UPDATE.
   LockWait lock_wait = LockWait::kBlock;
+  std::vector<LockedTable> locked_tables;
   // For LockWait::kSkip or a volatile LIMIT or OFFSET: the entry of the row that limits the rows of
   // each key of the source.
   std::optional<std::size_t> row_limit_index;
@@ -89,6 +98,7 @@ struct Query {
   std::vector<ExpressionList> inserted_rows;  // All columns of each row.
   std::size_t copied_offset = 0;              // For COPY FROM: the entry of the first field.
   bool has_effect = false;                    // One of its expressions has.
+  bool has_several_effects = false;
   // A volatile function could tell the difference if several rows were computed before their
   // writes.
   bool writes_each_row = false;

@@ -144,7 +144,10 @@ void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_count
   for (std::size_t index = 0; index < plan.queries.size(); ++index) {
     Query& query = plan.queries[index];
     const QueryEffects effects = list_effects(query);
-    query.has_effect = !std::ranges::all_of(effects.list_phases(), &ExpressionList::empty);
+    const std::size_t effect_count =
+        effects.source_values.size() + effects.write_values.size() + effects.output_values.size();
+    query.has_effect = effect_count > 0;
+    query.has_several_effects = effect_count > 1;
     if (index == 0 || plan.queries[index - 1].write || reference_counts[index - 1] != 1 ||
         !reads_only_result(query, index - 1)) {
       chain_begin = index;

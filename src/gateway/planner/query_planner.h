@@ -29,9 +29,11 @@ class QueryPlanner {
 
   // select_planner.cpp
   void plan_select(const ParseNode& statement);
+  void add_locked_tables(const std::vector<ParseNode>& relations);
   void select_all_rows(const ParseNode& statement);
   ExpressionPointer translate_values(const std::vector<ParseNode>& rows);
   void plan_copy_to(const ParseNode& statement);
+  ExpressionPointer translate_sort_expression(const ParseNode& node);
   std::size_t translate_sort_value(const ParseNode& node, std::string_view clause);
   void translate_sort_keys(const ParseNode& statement);
   void translate_group_keys(const std::vector<ParseNode>& items);

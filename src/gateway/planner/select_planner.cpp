@@ -96,12 +96,25 @@ void QueryPlanner::plan_select(const ParseNode& statement) {
     if (locking.get_text("strength").ends_with("UPDATE")) {
       const std::string_view policy = locking.get_text("waitPolicy");
       query_.locks_rows = true;
+      add_locked_tables(locking.get_list("lockedRels"));
       query_.lock_wait = std::max(query_.lock_wait, policy == "LockWaitSkip"    ? LockWait::kSkip
                                                     : policy == "LockWaitError" ? LockWait::kFail
                                                                                 : LockWait::kBlock);
     }
   }
   finish_select();
+}
+
+// An empty list stands for all tables.
+void QueryPlanner::add_locked_tables(const std::vector<ParseNode>& relations) {
+  std::vector<std::string> aliases(relations.size());
+  std::ranges::transform(relations, aliases.begin(), get_relation_name);
+  for (const TableReference& table : from_.list_tables(aliases)) {
+    query_.locked_tables.push_back({table.table, output_.values.size()});
+    for (const std::uint16_t column_index : table.get_definition().key_columns) {
+      output_.values.push_back(table.reference_column(column_index));
+    }
+  }
 }
 
 // For UNION and VALUES.
@@ -181,10 +194,28 @@ void QueryPlanner::finish_select() {
   from_.build_sources(std::move(needed_values), query_);
 }
 
+// As in PostgreSQL, it shares aggregates of volatile values only if it equals an earlier value.
+ExpressionPointer QueryPlanner::translate_sort_expression(const ParseNode& node) {
+  const std::size_t aggregate_count = output_.aggregates.size();
+  const std::size_t window_count = output_.windows.size();
+  const bool may_share = std::ranges::any_of(output_.aggregates, [](const Aggregate& aggregate) {
+    return aggregate.argument->is_volatile;
+  });
+  translator_.set_shares_volatile_aggregates(may_share);
+  ExpressionPointer value = translator_.resolve_unknown(translator_.translate_node(node));
+  translator_.set_shares_volatile_aggregates(false);
+  if (!may_share || find_expression(output_.values, value) != output_.values.end()) {
+    return value;
+  }
+  output_.aggregates.resize(aggregate_count);
+  output_.windows.resize(window_count);
+  return translator_.resolve_unknown(translator_.translate_node(node));
+}
+
 // Returns the index in OutputPlan::values.
 std::size_t QueryPlanner::translate_sort_value(const ParseNode& node, std::string_view clause) {
   ExpressionPointer value = find_output_value(node);
-  value = value ? value : translator_.resolve_unknown(translator_.translate_node(node));
+  value = value ? value : translate_sort_expression(node);
   check_ordered_type(get_sort_value(value), clause);
   if (output_.is_distinct && find_expression(output_.values, value) == output_.values.end()) {
     throw SqlError(sqlstate::kInvalidColumnReference,

@@ -7,8 +7,33 @@
 namespace tessdb::gateway {
 namespace {
 
+bool has_subquery(const ExpressionPointer& value) {
+  return value->has_call && ((value->row_function && !value->row_function->routine) ||
+                             std::ranges::any_of(value->operands, has_subquery));
+}
+
+// Appends the subqueries of one value and the values of outer queries to `arguments`, if they are
+// the same for all rows, and refers to them as the subquery with those arguments would.
+ExpressionPointer extract_arguments(const ExpressionPointer& value, ExpressionList& arguments) {
+  const bool is_value_subquery = value->row_function && !value->row_function->routine &&
+                                 static_cast<CallMode>(value->index) == CallMode::kValue;
+  if (value->is_function(SqlFunction::kArgument) ||
+      (is_value_subquery && value->is_constant() && !value->has_effect)) {
+    arguments.push_back(value);
+    return make_node({.kind = SqlExpression::Kind::kFunction,
+                      .type = value->type,
+                      .function = SqlFunction::kArgument,
+                      .index = static_cast<std::uint32_t>(arguments.size() - 1)});
+  }
+  ExpressionList operands;
+  for (const ExpressionPointer& operand : value->operands) {
+    operands.push_back(extract_arguments(operand, arguments));
+  }
+  return operands == value->operands ? value : replace_operands(*value, std::move(operands));
+}
+
 // Replaces the column at `offset` and the following ones by `values`. Returns null if the result
-// would have a call or an effect, or refer to an outer query.
+// would have an effect, a subquery, or a call in one of those values.
 ExpressionPointer substitute_columns(const ExpressionPointer& value, std::size_t offset,
                                      const ExpressionList& values) {
   if (value->kind == SqlExpression::Kind::kColumn) {
@@ -17,7 +42,7 @@ ExpressionPointer substitute_columns(const ExpressionPointer& value, std::size_t
                ? nullptr
                : relabel_type(replacement, value->type);
   }
-  if (value->has_effect || value->has_call || value->is_function(SqlFunction::kArgument)) {
+  if (value->has_effect || has_subquery(value)) {
     return nullptr;
   }
   ExpressionList operands;
@@ -34,14 +59,15 @@ bool has_independent_rows(const OutputPlan& output) {
          output.windows.empty() && output.sort_stages.empty() && !output.postpones_last_source;
 }
 
-void push_into_branch(const ExpressionPointer& condition, std::size_t offset,
+// Returns false if it has changed nothing.
+bool push_into_branch(const ExpressionPointer& condition, std::size_t offset,
                       RowFunction::Branch& branch) {
   const OutputPlan& output = branch.plan->get_main_query().output;
   ExpressionPointer filter =
       has_independent_rows(output) ? substitute_columns(condition, offset, branch.values) : nullptr;
   filter = filter ? substitute_columns(filter, 0, output.values) : nullptr;
   if (!filter) {
-    return;
+    return false;
   }
   const auto plan = std::make_shared<Plan>(*branch.plan);
   Query& query = plan->queries.back();
@@ -52,6 +78,7 @@ void push_into_branch(const ExpressionPointer& condition, std::size_t offset,
     push_into_subquery(filter, query.sources[0]);
   }
   branch.plan = plan;
+  return true;
 }
 
 }  // namespace
@@ -63,11 +90,16 @@ void push_into_subquery(const ExpressionPointer& condition, Source& source) {
     return;
   }
   RowFunction function = *original;
+  ExpressionList arguments = source.call->operands;
+  const ExpressionPointer inner_condition = extract_arguments(condition, arguments);
+  bool is_pushed = false;
   for (RowFunction::Branch& branch : function.branches) {
-    push_into_branch(condition, source.offset, branch);
+    is_pushed |= push_into_branch(inner_condition, source.offset, branch);
   }
-  source.call = make_call(std::make_shared<const RowFunction>(std::move(function)),
-                          CallMode::kArray, source.call->operands);
+  if (is_pushed) {
+    source.call = make_call(std::make_shared<const RowFunction>(std::move(function)),
+                            CallMode::kArray, std::move(arguments));
+  }
 }
 
 }  // namespace tessdb::gateway

@@ -41,13 +41,16 @@ SymbolicRows StatementCompiler::compile_output(const OutputPlan& output, Symboli
     throw NotCompilable{"it removes duplicates"};
   }
   const bool needs_sort = rows.size() > 1 && !output.sort_keys.empty() && !output.is_presorted;
+  std::size_t sorted_value_count = output.columns.size();
+  for (const SortKey& key : output.sort_keys) {
+    sorted_value_count = std::max(sorted_value_count, key.value_index + 1);
+  }
   const auto speculation = begin_speculation(compilation_, rows.size() > 1);
   for (SymbolicRow& row : rows) {
     compile_stages(output.sort_stages, row);
     ExpressionList values;
     for (const ExpressionPointer& value :
-         std::span(output.values)
-             .first(needs_sort ? output.values.size() : output.columns.size())) {
+         std::span(output.values).first(needs_sort ? sorted_value_count : output.columns.size())) {
       const auto reordering = begin_reordering(
           compilation_,
           needs_sort && std::ranges::count(output.postponed_values, values.size()) > 0);

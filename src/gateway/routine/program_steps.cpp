@@ -71,16 +71,17 @@ bool ProgramSteps::lock_rows(SqlTransaction& transaction, const TransactionResul
         }
       }
     }
+    // Only the first source with one row for its key is known to return what it has read.
+    std::vector<SqlTransaction::LockedRow> returned_rows;
+    if (plan.target.offset == 0 && reply[source->operation].has_row() &&
+        (plan.access.kind == KeyKind::kPrimary || plan.access.kind == KeyKind::kUnique)) {
+      returned_rows.push_back({step.table, keys.at(0)});
+    }
     if (transaction.lock_rows(*step.table, std::move(lock_keys))) {
       transaction.lease_rows(step.table, std::move(keys));
-      // Only the first source with one row for its key is known to return what it has read.
-      const bool returns_all_rows =
-          plan.target.offset == 0 &&
-          (plan.access.kind == KeyKind::kPrimary || plan.access.kind == KeyKind::kUnique);
-      transaction.confirm_all_row_locks(returns_all_rows ? reply[source->operation].get_row_count()
-                                                         : 0);
       has_new_lock = true;
     }
+    transaction.confirm_row_locks(std::move(returned_rows));
   }
   return has_new_lock;
 }

@@ -3,7 +3,6 @@
 The target table counts as written before the call. If the result of the call does not give its key,
 the call runs for each pair of a target row and an account. The control calls it in a WITH query.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -3,7 +3,6 @@
 If a table is joined by its key after a lateral call, the calls for a batch of rows run before any
 row is written. All invoices then get one number. The control joins the table before the call.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

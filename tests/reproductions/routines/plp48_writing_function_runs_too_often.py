@@ -4,7 +4,6 @@ A call that is both a grouping key and an aggregate's argument runs twice for ea
 view runs for the rows that a filter with a subquery omits. The control's aggregate has no call, and
 its filter has a constant.
 """
-# Known issue: expected to fail.
 
 from reproductions.routines.support import run_cases
 

@@ -4,7 +4,6 @@ If an earlier FOR UPDATE has read the row without returning it, or was rolled ba
 UPDATE that returns the row adds no check. Another gateway writes the row when the lease ends, and
 both transactions commit. The control omits the earlier statements.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway
