@@ -121,6 +121,9 @@ TimePoint TransactionService::poll(TimePoint now) {
   components.request_prefetch_batch.execute_batches(components.registry.get_batches());
   components.visit_servers(
       [&](PartitionServer& server) { wake_time = std::min(wake_time, server.poll()); });
+  if (!environment.conflicts.is_empty()) [[unlikely]] {
+    wake_time = std::min(wake_time, resume_contended_writes());
+  }
   const bool accepts_requests = environment.admission.accepts_requests(now);
   if (!accepts_requests) [[unlikely]] {
     components.router.send_keepalives();
@@ -135,6 +138,17 @@ TimePoint TransactionService::poll(TimePoint now) {
   environment.programs.release_programs();
   environment.context.transport.set_client_input_paused(!accepts_requests);
   return std::min({wake_time, components.index_builds.poll(now), components.reporter.poll()});
+}
+
+TimePoint TransactionService::resume_contended_writes() {
+  WorkerEnvironment& environment = components_->environment;
+  bool has_resumed = false;
+  const TimePoint wake_time = environment.conflicts.poll(
+      environment.now, [&](PartitionId home, std::uint64_t number, bool is_admitted) {
+        components_->registry.get_server(home).handle_admission(number, is_admitted);
+        has_resumed = true;
+      });
+  return has_resumed ? environment.now : wake_time;  // An attempt may have set a timer.
 }
 
 TimePoint TransactionService::start_large_requests() {

@@ -54,6 +54,7 @@ class TransactionService final : public Actor, public PrimaryObserver {
   void handle_local_message(const Message& message);
   void install_view(const View& view);
   // Polls each LargeRequestQueue. Returns the time of the next call.
+  TimePoint resume_contended_writes();
   TimePoint start_large_requests();
 
   std::unique_ptr<Components> components_;

@@ -9,6 +9,7 @@
 #include "common/object_pool.h"
 #include "engine/partition/view_dependencies.h"
 #include "engine/transaction/admission_control.h"
+#include "engine/transaction/conflict_queue.h"
 #include "engine/transaction/coordinator/committed_versions.h"
 #include "engine/transaction/large_request_queue.h"
 #include "engine/transaction/maintenance/key_sampler.h"
@@ -132,6 +133,7 @@ struct WorkerEnvironment {
   TimePoint view_time;  // At which `view` was installed.
   std::shared_ptr<ViewDependencies> view_dependencies = std::make_shared<ViewDependencies>();
   AdmissionControl admission{context};
+  ConflictQueue conflicts{settings, topology};
   LargeRequestQueue medium_requests{context, 8};
   LargeRequestQueue large_requests{context, 1};
   LargeRequestQueue::Traffic traffic;

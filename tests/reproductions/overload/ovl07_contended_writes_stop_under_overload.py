@@ -3,7 +3,6 @@
 Trigger: one client's transactions, each of which upserts 30 of 300 small rows, rise from 80 to
 8,000 a second. The settings are the defaults. Control: the rate stays at 80.
 """
-# Known issue: expected to fail.
 
 import statistics
 

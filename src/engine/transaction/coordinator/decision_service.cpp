@@ -37,6 +37,11 @@ void DecisionService::commit_attempt(const DecisionRecord& record) {
   send_decision(open, delivery, urgency);
 }
 
+void DecisionService::release_after_decision(std::unique_ptr<ConflictQueue::Ticket> ticket) {
+  ticket->detach_transaction();
+  conflict_tickets_.emplace_back(primary_.log.request_barrier(), std::move(ticket));
+}
+
 void DecisionService::handle_contention() {
   immediate_commit_count_ = kImmediateCommitsAfterContention;
 }
@@ -127,6 +132,9 @@ void DecisionService::forget_acknowledged_decisions() {
 }
 
 TimePoint DecisionService::poll() {
+  while (!conflict_tickets_.empty() &&
+         conflict_tickets_.front().first <= primary_.log.get_confirmed_barrier())
+    [[unlikely]] { conflict_tickets_.pop_front(); }
   if (acknowledged_lsns_.empty() && acknowledged_attempts_.empty()) {
     return kNever;
   }

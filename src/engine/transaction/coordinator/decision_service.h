@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "engine/transaction/primary_partition.h"
 
@@ -18,6 +19,9 @@ class DecisionService {
   // Logs `record` and sends it. A busy home defers the commit until its next packet to the
   // participant, unless its locks are contended or it must answer the client.
   void commit_attempt(const DecisionRecord& record);
+  // Keeps `ticket` until the last decision has left. The prepares of the next write would otherwise
+  // overtake it, and lose to the locks that it releases.
+  void release_after_decision(std::unique_ptr<ConflictQueue::Ticket> ticket);
   // Reports that a transaction waits for a lock of one of this home's attempts.
   void handle_contention();
   // Returns true if a decision with `remote_write_size` bytes may be logged. Undelivered decisions
@@ -62,6 +66,7 @@ class DecisionService {
 
   PrimaryPartition& primary_;
   boost::unordered_flat_map<AttemptId, Delivery> deliveries_;
+  std::deque<std::pair<Barrier, std::unique_ptr<ConflictQueue::Ticket>>> conflict_tickets_;
   // The elements of the next ForgetDecisionsRecord and ForgetAttemptsRecord.
   Buffer acknowledged_lsns_;
   Buffer acknowledged_attempts_;

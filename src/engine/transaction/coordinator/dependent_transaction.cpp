@@ -205,7 +205,8 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
   }
   const std::span<const AccessBatch::Part> parts = environment_.scratch.access_batch.split_accesses(
       accesses, [&](const RowAccess& access) { return access.partition != primary_.id; });
-  if (!std::ranges::all_of(parts, [&](const auto& part) { return admit_step(part.partition); })) {
+  if (!std::ranges::all_of(parts, [&](const auto& part) { return admit_step(part.partition); }) ||
+      (kind == StepKind::kPrepare && may_be_contended() && !admit_prepares(parts))) {
     return std::nullopt;
   }
   for (const AccessBatch::Part& part : parts) {
@@ -218,6 +219,16 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
     get_attempt().send_step(step);
   }
   return parts;
+}
+
+bool DependentTransaction::admit_prepares(std::span<const AccessBatch::Part> parts) {
+  LockList locks;
+  for (const AccessBatch::Part& part : parts) {
+    for (const RowAccess& access : part.accesses) {
+      locks.push_back({access.read.key_hash, access.is_exclusive});
+    }
+  }
+  return admit_locks(locks);
 }
 
 void DependentTransaction::restart_rounds() {

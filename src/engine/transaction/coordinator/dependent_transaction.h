@@ -32,6 +32,8 @@ class DependentTransaction : public RunningTransaction {
   std::optional<std::span<const AccessBatch::Part>> fetch_rows(std::span<const RowAccess> accesses,
                                                                StepKind kind,
                                                                bool confirms_read = false);
+  // Calls admit_locks for the keys of `parts`.
+  bool admit_prepares(std::span<const AccessBatch::Part> parts);
   // Replaces the fetched rows in the attempt's totals with the outcome of the last execution.
   void store_outcome();
 

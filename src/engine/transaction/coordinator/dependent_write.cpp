@@ -174,9 +174,12 @@ bool DependentWrite::hand_off(PartitionId decider) {
     refuse(RefusalReason::kGroupOffline, make_offline_error(environment_.view, partition));
     return true;
   }
-  if (!admit_step(decider) || !std::ranges::all_of(parts, [&](const AccessBatch::Part& part) {
-        return part.partition == primary_.id || admit_step(part.partition);
-      })) [[unlikely]] {
+  if (!admit_step(decider) ||
+      !std::ranges::all_of(parts,
+                           [&](const AccessBatch::Part& part) {
+                             return part.partition == primary_.id || admit_step(part.partition);
+                           }) ||
+      (may_be_contended() && !admit_prepares(parts))) [[unlikely]] {
     return true;
   }
   const auto own_part = std::ranges::find(parts, primary_.id, &AccessBatch::Part::partition);

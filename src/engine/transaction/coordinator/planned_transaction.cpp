@@ -71,6 +71,10 @@ std::size_t PlannedTransaction::compute_max_results_size() const {
 }
 
 bool PlannedTransaction::run_stage() {
+  if (may_be_contended() && !get_attempt().has_locking_steps() &&
+      !admit_locks(plan_.list_remote_locks())) [[unlikely]] {
+    return false;
+  }
   if (std::exchange(needs_retry_slot_, false)) [[unlikely]] {
     const Lock slot{kFirstRetrySlotKey + environment_.random() % kRetrySlotCount, true};
     send_lock_step(std::min(primary_.id, plan_.get_participants().front()), {slot},

@@ -3,6 +3,7 @@
 #include "common/backoff.h"
 #include "common/errors.h"
 #include "engine/program/program_errors.h"
+#include "engine/transaction/participant/participant.h"
 
 namespace tessdb {
 namespace {
@@ -74,7 +75,7 @@ void RunningTransaction::extend_deadline(std::uint32_t timeout_milliseconds) {
 }
 
 void RunningTransaction::handle_timer() {
-  if (is_waiting_for_admission() || (ticket_ && !attempt_)) {
+  if (is_waiting_for_admission() || is_waiting_for_conflicts_ || (ticket_ && !attempt_)) {
     handle_admission(false);
   } else if (environment_.now >= deadline_) {
     refuse(RefusalReason::kDeadlineExceeded,
@@ -91,6 +92,7 @@ void RunningTransaction::handle_timer() {
 void RunningTransaction::start_attempt() {
   create_attempt({primary_.id, primary_.log.get_term(), number_, attempt_count_++});
   phase_ = Phase::kCreated;
+  has_waited_ |= has_conflict_state(ConflictQueue::State::kRunning);  // Other writes wait for it.
   advance_attempt();
 }
 
@@ -130,9 +132,68 @@ bool RunningTransaction::wait_unless_admitted(PartitionId partition) {
   environment_.admission.add_waiter(admission_waiter_);
   environment_.metrics.admission_waits.add();
   ++admission_wait_count_;
-  // A handoff that its deadline interrupts has an unknown outcome.
-  wake_time_ = environment_.now + (deadline_ - environment_.now) / 2;
+  wake_time_ = compute_wait_deadline();
   return false;
+}
+
+// A handoff that its deadline interrupts has an unknown outcome.
+TimePoint RunningTransaction::compute_wait_deadline() const {
+  return environment_.now + (deadline_ - environment_.now) / 2;
+}
+
+bool RunningTransaction::admit_locks(const LockList& locks) {
+  contended_locks_.insert(contended_locks_.end(), locks.begin(), locks.end());
+  merge_locks(contended_locks_);
+  // The queue of a single key orders the writes that lock only that one.
+  if (get_attempt().has_locking_steps() || contended_locks_.size() < 2 ||
+      (conflict_ticket_ ? conflict_ticket_->get_lock_count() == contended_locks_.size() ||
+                              has_conflict_state(ConflictQueue::State::kExpired)
+                        : get_retry_count() == 0 &&
+                              !environment_.conflicts.has_older_conflict(contended_locks_, age_))) {
+    return true;
+  }
+  const auto list_stalled_partitions = [this](TimePoint time) {
+    return get_step_send_time() <= time ? get_attempt().list_pending_partitions()
+                                        : std::vector<PartitionId>();
+  };
+  conflict_ticket_ =
+      environment_.conflicts.add_request({primary_.id, number_, age_, request_.get_payload().size(),
+                                          contended_locks_, list_stalled_partitions},
+                                         environment_.now);
+  if (!conflict_ticket_) {
+    refuse_contended_write();
+    return false;
+  }
+  if (has_conflict_state(ConflictQueue::State::kRunning)) {
+    return true;
+  }
+  abort_attempt();
+  environment_.count_event("conflict_waits_total",
+                           "Writes that waited at their home for an older conflicting one");
+  is_waiting_for_conflicts_ = true;
+  ++admission_wait_count_;
+  wake_time_ = compute_wait_deadline();
+  return false;
+}
+
+void RunningTransaction::end_conflict_wait(bool is_admitted) {
+  is_waiting_for_conflicts_ = false;
+  if (!is_admitted) {
+    return refuse_contended_write();
+  }
+  if (has_conflict_state(ConflictQueue::State::kEvicted)) {
+    stalled_partitions_ = {conflict_ticket_->get_stalled_partition()};
+    conflict_ticket_.reset();
+  }
+  backoff_count_ = 0;
+  start_attempt();
+}
+
+void RunningTransaction::refuse_contended_write() {
+  refuse(RefusalReason::kOverloaded,
+         make_error(ErrorCode::kOverloaded,
+                    "the worker of partition {} has a backlog of writes that lock the same keys",
+                    primary_.id));
 }
 
 bool RunningTransaction::raise_budget() {
@@ -144,6 +205,7 @@ bool RunningTransaction::raise_budget() {
     return true;
   }
   abort_attempt();
+  conflict_ticket_.reset();
   ++admission_wait_count_;
   request_class_ =
       request_class_ == RequestClass::kMedium ? RequestClass::kLarge : RequestClass::kMedium;
@@ -173,7 +235,7 @@ void RunningTransaction::wait_in_large_request_queue(bool is_retry) {
   }
   environment_.count_event(is_large ? "large_attempts_total" : "medium_attempts_total",
                            "Attempts that were queued because they need a budget of this class");
-  wake_time_ = environment_.now + (deadline_ - environment_.now) / 2;
+  wake_time_ = compute_wait_deadline();
 }
 
 void RunningTransaction::refuse_large_request() {
@@ -183,6 +245,9 @@ void RunningTransaction::refuse_large_request() {
 }
 
 void RunningTransaction::handle_admission(bool is_admitted) {
+  if (is_waiting_for_conflicts_) {
+    return end_conflict_wait(is_admitted);
+  }
   if (ticket_) {
     has_waited_ = true;  // The slots of the queue bound its steps.
     return is_admitted ? start_attempt() : refuse_large_request();
@@ -273,7 +338,8 @@ void RunningTransaction::handle_route_change(std::optional<Endpoint> failed_peer
     stalled_partitions_ = get_attempt().list_pending_partitions();
     retry_attempt();
   }
-  if (!failed_peer && wake_time_ != kNever && !is_waiting_for_admission() && !ticket_) {
+  if (!failed_peer && wake_time_ != kNever && !is_waiting_for_admission() &&
+      !is_waiting_for_conflicts_ && !ticket_) {
     wake_time_ = environment_.now;  // The new view is likely what the backoff was waiting for.
   }
 }
@@ -481,6 +547,9 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
                          home_effects, {get_attempt().get_id(), committed_prepares, remote_writes});
   if (!committed_prepares.empty()) {
     destroy_attempt();
+    if (conflict_ticket_) [[unlikely]] {
+      decisions_.release_after_decision(std::move(conflict_ticket_));
+    }
   }
   finish_transaction();
 }
@@ -600,11 +669,14 @@ void RunningTransaction::retry_attempt() {
   environment_.metrics.retries.add();
   const Duration first_delay = environment_.settings.retry_backoff;
   // With a fixed limit, the retries of a backlog would slow the lock holders, and so sustain it.
-  const Duration max_delay =
-      std::max(kMaxBackoffFactor * first_delay,
-               std::min((environment_.now - start_time_) / kAgePerBackoff, kMaxAgeBackoff));
+  // The ConflictQueue keeps its backlog from retrying.
+  const Duration age_delay =
+      has_conflict_state(ConflictQueue::State::kRunning)
+          ? 0ns
+          : std::min((environment_.now - start_time_) / kAgePerBackoff, kMaxAgeBackoff);
+  const Duration max_delay = std::max(kMaxBackoffFactor * first_delay, age_delay);
   wake_time_ = environment_.now +
-               compute_backoff(get_retry_count(), first_delay, max_delay, environment_.random());
+               compute_backoff(backoff_count_++, first_delay, max_delay, environment_.random());
 }
 
 void RunningTransaction::abandon_stalled_attempt() {
@@ -632,6 +704,7 @@ bool RunningTransaction::finish_unless_admitted(bool is_admitted) {
 
 void RunningTransaction::finish_transaction() {
   abort_attempt();
+  conflict_ticket_.reset();
   is_finished_ = true;
 }
 

@@ -50,7 +50,8 @@ class RunningTransaction {
 
   // Starts the first attempt, and handles the expiry of get_wake_time.
   void handle_timer();
-  // Ends the wait for admission or in a LargeRequestQueue, by starting an attempt or by a refusal.
+  // Ends the wait for admission or in a queue of the worker, by starting an attempt or by a
+  // refusal.
   void handle_admission(bool is_admitted);
   // The next four functions require is_running for the attempt concerned.
   void handle_vote(const Vote& vote);
@@ -122,6 +123,14 @@ class RunningTransaction {
     return (!has_waited_ && environment_.admission.is_open(get_attempt().get_target(partition))) ||
            wait_unless_admitted(partition);
   }
+  // Returns true if a write must call admit_locks before each round of prepares.
+  [[nodiscard]] bool may_be_contended() const {
+    return (get_retry_count() > 0 || !environment_.conflicts.is_empty()) && get_fields().identity &&
+           request_class_ <= RequestClass::kSmall;
+  }
+  // Returns true if the attempt may request `locks`. Otherwise ends it, and the next one starts
+  // when the ConflictQueue allows it.
+  bool admit_locks(const LockList& locks);
   // `parallel_step_count` is the number of steps that are sent together with this one.
   [[nodiscard]] ParticipantRequest build_step(PartitionId partition, StepKind kind,
                                               std::size_t parallel_step_count) const;
@@ -196,6 +205,13 @@ class RunningTransaction {
   void create_attempt(const AttemptId& id);
   void destroy_attempt();
   bool wait_unless_admitted(PartitionId partition);
+  // Returns the time at which a wait that starts now is refused.
+  [[nodiscard]] TimePoint compute_wait_deadline() const;
+  [[nodiscard]] bool has_conflict_state(ConflictQueue::State state) const {
+    return conflict_ticket_ && conflict_ticket_->get_state() == state;
+  }
+  void end_conflict_wait(bool is_admitted);
+  void refuse_contended_write();
   void wait_in_large_request_queue(bool is_retry);
   // Returns false if the attempt has ended, because a decision of that size cannot be logged now.
   bool admit_decision(std::size_t local_bytes, std::size_t remote_bytes);
@@ -253,6 +269,11 @@ class RunningTransaction {
   AdmissionWaiter admission_waiter_;
   bool has_waited_ = false;               // Before this attempt, which therefore waits no more.
   AdmissionControl::Permit reservation_;  // Until that attempt reaches the waiter's target.
+
+  LockList contended_locks_;  // Those of all calls of admit_locks.
+  std::unique_ptr<ConflictQueue::Ticket> conflict_ticket_;
+  bool is_waiting_for_conflicts_ = false;
+  std::uint32_t backoff_count_ = 0;  // Since the last wait in the ConflictQueue.
 
   RequestClass request_class_ = RequestClass::kSmall;
   std::unique_ptr<LargeRequestQueue::Ticket> ticket_;  // From kMedium on, for each attempt.

@@ -48,6 +48,22 @@ std::size_t TransactionPlan::count_accesses() const {
   return count;
 }
 
+LockList TransactionPlan::list_remote_locks() const {
+  LockList locks;
+  for (const OperationRoute& route :
+       compiled_program_ ? bound_program_.get_routes() : std::span<const OperationRoute>()) {
+    if (route.is_known && (route.partition != home_ || route.is_reference)) {
+      locks.push_back({route.key_hash, route.is_write});
+    }
+  }
+  visit_encoded<ReadSetEntry>(request_.read_set, [&](const ReadSetEntry& entry) {
+    if (entry.partition != home_) {
+      locks.push_back({entry.read.key_hash, false});
+    }
+  });
+  return locks;
+}
+
 LocalWork TransactionPlan::get_local_work() const {
   if (is_broadcast()) [[unlikely]] {
     return {home_};

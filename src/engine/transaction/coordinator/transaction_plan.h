@@ -33,6 +33,8 @@ class TransactionPlan {
   // Returns the number of operations and read set entries.
   [[nodiscard]] std::size_t count_accesses() const;
 
+  // Returns the locks of the participants of a write, without those of unique keys.
+  [[nodiscard]] LockList list_remote_locks() const;
   // Returns the operations and validations that the coordinator evaluates itself.
   [[nodiscard]] LocalWork get_local_work() const;
   // Makes describe_step omit what only other partitions evaluate, until the next bind_request.

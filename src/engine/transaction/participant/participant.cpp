@@ -24,14 +24,6 @@ bool decode_sequence(ByteView encoded, std::vector<T>& storage, std::span<const 
   return decoder.is_ok();
 }
 
-// Keeps the strongest lock of each key.
-void merge_locks(LockList& locks) {
-  std::sort(locks.begin(), locks.end(), std::greater<>());
-  locks.erase(std::unique(locks.begin(), locks.end(),
-                          [](Lock left, Lock right) { return left.key_hash == right.key_hash; }),
-              locks.end());
-}
-
 // Adds the ranges and the rows that the last evaluation of broadcast operations has found.
 void add_broadcast_conflict_keys(WorkEvaluator& evaluator, PartitionId partition,
                                  bool allows_exclusive, PrepareRecord& record) {
@@ -57,6 +49,13 @@ std::size_t count_preferred_primaries(const WorkerEnvironment& environment) {
 }
 
 }  // namespace
+
+void merge_locks(LockList& locks) {
+  std::sort(locks.begin(), locks.end(), std::greater<>());
+  locks.erase(std::unique(locks.begin(), locks.end(),
+                          [](Lock left, Lock right) { return left.key_hash == right.key_hash; }),
+              locks.end());
+}
 
 LockList collect_locks(const LocalWork& work, bool allows_exclusive) {
   LockList locks;

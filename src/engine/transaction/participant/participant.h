@@ -52,6 +52,8 @@ class Participant {
   std::optional<ProgramPart> part_;
 };
 
+// Keeps the strongest lock of each key.
+void merge_locks(LockList& locks);
 // Returns the strongest lock of each key.
 LockList collect_locks(const LocalWork& work, bool allows_exclusive);
 // Returns the first lock of `record` for which it must wait.
