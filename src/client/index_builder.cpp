@@ -170,7 +170,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
       return page_.is_last ? confirm_backfill() : read_page();
     }
     const std::size_t value_count =
-        std::min(key_values_.size(), kBackfillBatchSize * primary_key_.size());
+        std::min(key_values_.size(), batch_row_count_ * primary_key_.size());
     Program program;
     for (std::uint32_t index = 0; index < value_count;) {
       std::vector<Expression> key(primary_key_.size());
@@ -188,6 +188,12 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
         program, std::span<const ValueView>(key_values_).last(value_count),
         {.priority = Priority::kLow},
         [self = shared_from_this(), value_count](const TransactionResult& result) {
+          // The cost of a row depends on its size and on the table's checks.
+          if (const std::size_t row_count = value_count / self->primary_key_.size();
+              result.get_code() == ErrorCode::kLimitExceeded && row_count > 1) {
+            self->batch_row_count_ = row_count / 2;
+            return self->continue_build({}, &IndexBuilder::backfill_rows, nullptr);
+          }
           if (result.is_ok()) {
             self->last_epoch_ = std::max(self->last_epoch_, result.get_epoch());
             self->key_values_.resize(self->key_values_.size() - value_count);
@@ -215,7 +221,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
       abandon_build(components_.context.closing_error);
     } else if (status.is_ok()) {
       (this->*next_step)();
-    } else if (is_interruption(status.get_code()) &&
+    } else if (is_interruption(status.get_code()) && !components_.views.is_cut_off() &&
                ++interruption_count_ < kMaxInterruptionCount) {
       run_after_epoch(retried_step);
     } else {
@@ -385,6 +391,7 @@ class IndexBuilder : public std::enable_shared_from_this<IndexBuilder> {
 
   // The backfill of a unique key.
   std::vector<std::string> primary_key_;
+  std::size_t batch_row_count_ = kBackfillBatchSize;
   bool has_time_zone_check_ = false;
   Epoch first_epoch_;
   Epoch last_epoch_;

@@ -3,7 +3,6 @@
 A rack and a client are cut off while that client adds a unique key. Control: the client executes
 writes instead. Requires root.
 """
-# Known issue: expected to fail.
 
 import subprocess
 import time

@@ -3,7 +3,6 @@
 A table has 200 valid rows of 240,000 bytes in one partition, and six checks on that column. All
 values of the new key differ. Control: rows of 100,000 bytes.
 """
-# Known issue: expected to fail.
 
 
 from reproductions.common import run_reproduction, start_cluster

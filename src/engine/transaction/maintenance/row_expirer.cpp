@@ -8,8 +8,8 @@
 namespace tessdb {
 namespace {
 
-// At most 128,000 rows of a partition are deleted each second.
-constexpr std::size_t kRowsPerStep = 256;
+// The work of a deletion grows with the size of its row.
+constexpr std::size_t kBytesPerStep = kMiB;
 constexpr Duration kStepInterval = 2ms;
 constexpr std::size_t kMinChargedRowCount = 16;  // A transaction costs about as much.
 constexpr std::uint32_t kTimeoutMilliseconds = 1000;
@@ -91,9 +91,24 @@ void RowExpirer::adapt_search_interval() {
                          : std::min(std::max(interval, kMinInterval), max_interval);
 }
 
+// Indexes can make a batch exceed a limit or its timeout, and it would do so in every pass.
+void RowExpirer::adapt_batch_size(Session& session) const {
+  const std::size_t row_count = std::exchange(session.row_count, 0);
+  if (row_count == 0) {
+    return;
+  }
+  const SequenceOutcomes* outcomes =
+      primary_.state.get_outcomes().find_session(session.identity.session);
+  const bool has_committed =
+      outcomes != nullptr && outcomes->find_outcome(session.identity.sequence).value_or(false);
+  session.max_row_count = has_committed
+                              ? std::min(session.max_row_count + row_count / 8 + 1, kRowsPerStep)
+                              : std::max<std::size_t>(row_count / 2, 1);
+}
+
 std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
   const auto first = std::ranges::find_if(passes_, [&](const TablePass& pass) {
-    return !coordinator_.is_running(get_identity(pass.table));
+    return !coordinator_.is_running(get_session(pass.table).identity);
   });
   if (first == passes_.end()) {
     return passes_.empty() ? 0 : kRowsPerStep / 4;  // The wait for a running transaction.
@@ -106,7 +121,10 @@ std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
     return 0;
   }
   const Table& table = rows->get_table();
+  Session& session = get_session(pass.table);
+  adapt_batch_size(session);
   std::size_t row_count = 0;
+  std::size_t byte_count = 0;
   std::size_t last_key_offset = 0;
   parameters_.clear();
   encode(parameters_, ValueView(cluster_time));
@@ -118,7 +136,8 @@ std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
       const ValueView value = table.layout.read_column(row.get_body().data(), column_index);
       encode_parameters(parameters_, {&value, 1});
     }
-    return ++row_count < kRowsPerStep;
+    byte_count += row.body_size;
+    return ++row_count < session.max_row_count && byte_count < kBytesPerStep;
   };
   if (const auto position = index->visit_due_rows(cluster_time, pass.position, add_row)) {
     passes_.push_back({pass.table, *position});
@@ -126,6 +145,7 @@ std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
   if (row_count > 0) {
     prefetcher.prefetch_all();
     erased_row_count_ += static_cast<std::int64_t>(row_count);
+    session.row_count = row_count;
     erase_rows(table, row_count, last_key_offset);
   }
   return row_count;
@@ -141,7 +161,7 @@ void RowExpirer::erase_rows(const Table& table, std::size_t row_count,
     parameters_.append(last_key);
   }
   WorkerEnvironment& environment = primary_.environment;
-  WriteIdentity& identity = get_identity(table.id);
+  WriteIdentity& identity = get_session(table.id).identity;
   identity.acknowledged_below = ++identity.sequence;
   if (identity.session == SessionId() || identity.sequence > kMaxSequence ||
       primary_.state.get_outcomes().is_expired(identity.session)) {

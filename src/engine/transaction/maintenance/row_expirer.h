@@ -27,13 +27,24 @@ class RowExpirer {
     std::uint64_t position = 0;  // In the ExpiryIndex.
   };
 
+  // At most 128,000 rows of a partition are deleted each second.
+  static constexpr std::size_t kRowsPerStep = 256;
+
+  // It runs one transaction at a time.
+  struct Session {
+    WriteIdentity identity;     // Of the last transaction.
+    std::size_t row_count = 0;  // Likewise, until adapt_batch_size has seen its outcome.
+    std::size_t max_row_count = kRowsPerStep;
+  };
+
   static constexpr std::size_t kSessionCount = 16;
 
   void start_passes(Timestamp cluster_time);
   void adapt_search_interval();
   // Continues the first pass that has no running transaction. Returns the rows that it counts as.
   std::size_t continue_pass(Timestamp cluster_time);
-  WriteIdentity& get_identity(TableId table) { return identities_[table.value % kSessionCount]; }
+  Session& get_session(TableId table) { return sessions_[table.value % kSessionCount]; }
+  void adapt_batch_size(Session& session) const;
   // `parameters_` has the time and `row_count` keys, of which the last starts at `last_key_offset`.
   void erase_rows(const Table& table, std::size_t row_count, std::size_t last_key_offset);
   ByteView get_program(const Table& table, std::size_t row_count);
@@ -41,8 +52,7 @@ class RowExpirer {
   PrimaryPartition& primary_;
   Coordinator& coordinator_;
   std::deque<TablePass> passes_;  // They take turns, so a backlog of one table delays no other.
-  // Of the last transaction of each session. A session runs one at a time.
-  std::array<WriteIdentity, kSessionCount> identities_{};
+  std::array<Session, kSessionCount> sessions_{};
   Duration search_interval_;
   std::int64_t erased_row_count_ = 0;  // Since the last search, failed deletions included.
   TimePoint next_search_time_;

@@ -36,5 +36,32 @@ TEST_F(RowExpirerTest, SteadyExpiryIsSpreadOverTheSearchInterval) {
   EXPECT_EQ(sum_counter("expired_rows_total"), kRowCount);
 }
 
+TEST_F(RowExpirerTest, RowsExpireAlthoughOneBatchOfThemExceedsTheStepLimit) {
+  constexpr std::int64_t kRowCount = 256;
+  TableSchema schema{
+      .name = "mail",
+      .columns = {{"owner"}, {"id"}, {"until", ValueType::kTimestamp}, {"body", ValueType::kText}},
+      .primary_key = {"owner", "id"},
+      .partition_key = {"owner"},
+      .expiry_column = "until"};
+  for (int index = 0; index < 12; ++index) {
+    schema.indexes.push_back({fmt::format("index{}", index), {"id"}, !is_null(column("body"))});
+  }
+  ASSERT_EQ(find_code(send_schema_change(CreateTable{schema})), ErrorCode::kOk);
+  const Timestamp until(
+      std::chrono::duration_cast<Timestamp::duration>(get_time().time_since_epoch()));
+  Program insert;
+  insert.insert("mail", {1, parameter(0)}).set("until", until).set("body", parameter(1));
+  const std::string body(50'000, 'x');
+  for (std::int64_t id = 0; id < kRowCount; ++id) {
+    ASSERT_EQ(find_code(send_request(build_request(insert, {id, ValueView(body)}))),
+              ErrorCode::kOk);
+  }
+  run_for(1s);
+  Program read;
+  read.read("mail", by_prefix({1})).returning_columns({"id"});
+  EXPECT_TRUE(get_values(send_program(read)).empty());
+}
+
 }  // namespace
 }  // namespace tessdb::transaction_testing
