@@ -1,6 +1,7 @@
 #include "client/catalog_cache.h"
 
 #include "common/errors.h"
+#include "engine/program/change_request.h"
 #include "engine/program/staged_table_name.h"
 
 namespace tessdb {
@@ -62,6 +63,22 @@ void CatalogCache::wait_for_refresh(Request& request) {
   if (!is_fetching) {
     fetch_for_waiters(partition);
   }
+}
+
+// A worker that refuses a request for its schema version delays the next change by that request's
+// age, and a change needs every worker.
+void CatalogCache::delay_schema_changes(Duration age) {
+  constexpr Duration kMinAge = 10ms;
+  age = std::min(age, kMaxSchemaChangeDelay);
+  if (age < kMinAge || context_.now + age * 3 / 4 < change_delay_end_) {
+    return;
+  }
+  change_delay_end_ = context_.now + age;
+  ExecuteRequest request{.mode = ExecuteMode::kRead};
+  request.flags.age_milliseconds = age / 1ms;
+  dispatcher_.submit_query<ExecuteReply>(
+      {kAnyPartition, context_.now + kMaxSchemaChangeDelay, Admission::kUrgent}, request,
+      [](const Result<ExecuteReply>& /*refusal*/) {});
 }
 
 void CatalogCache::fetch_for_waiters(TargetPartition partition) {

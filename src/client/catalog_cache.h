@@ -38,6 +38,9 @@ class CatalogCache {
   // Like fetch_catalog, but waiting requests share fetches. Ends with the handle_catalog_refresh or
   // the handle_failure of `request`, whose target names the partition to ask.
   void wait_for_refresh(Request& request);
+  // For a call of several requests that a schema change has restarted, `age` after it began. The
+  // cluster delays the next change by that long, so repeated changes do not starve the call.
+  void delay_schema_changes(Duration age);
 
  private:
   void submit_fetch(const RequestTarget& target, StatusCallback callback);
@@ -52,6 +55,7 @@ class CatalogCache {
   Epoch fetch_epoch_;
   std::uint32_t revision_ = 0;
   bool allows_staged_tables_ = false;
+  TimePoint change_delay_end_ = TimePoint::min();  // Of the last delay_schema_changes.
   // For each partition with a fetch in progress, the requests that wait for the next fetch.
   std::map<TargetPartition, std::vector<RequestId>> next_waiters_;
 };

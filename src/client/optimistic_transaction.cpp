@@ -24,7 +24,11 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     deadline_ = transaction.deadline_;
     final_step_ = final_step;
     callback_ = std::move(callback);
-    post_first_step();
+    client_->post([self = shared_from_this()](ClientComponents& components) {
+      self->context_ = &components.context;
+      self->call_start_time_ = components.context.now;
+      self->load_catalog(components);
+    });
   }
 
   void evaluate_last_statement(const Status& status) {
@@ -55,7 +59,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
         [self = shared_from_this(), fixes_schema_version](const TransactionResult& result) {
           fixes_schema_version&& result.get_code() ==
                   ErrorCode::kSchemaChanged&& result.get_epoch() == Epoch()
-              ? self->post_first_step()
+              ? self->restart_call()
               : self->callback_(result);
         });
   }
@@ -97,9 +101,10 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     });
   }
 
-  void post_first_step() {
+  // Follows a schema change.
+  void restart_call() {
     client_->post([self = shared_from_this()](ClientComponents& components) {
-      self->context_ = &components.context;
+      components.catalog.delay_schema_changes(components.context.now - self->call_start_time_);
       self->load_catalog(components);
     });
   }
@@ -223,7 +228,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
     const std::optional<std::uint32_t> failed_operation = result.get_failed_operation();
     if ((result.is_ok() || failed_operation) &&
         result.summary_.schema_version != catalog_.get_version()) {
-      return post_first_step();
+      return restart_call();
     }
     if (!result.read_set_.empty()) {
       read_tables_.merge(evaluated_tables_);
@@ -261,6 +266,7 @@ class AsyncOptimisticTransaction::State : public std::enable_shared_from_this<St
   AsyncClient* client_ = nullptr;
   const ClientContext* context_ = nullptr;
   TransactionOptions options_;
+  TimePoint call_start_time_;
   std::optional<TimePoint> deadline_;
   Catalog catalog_;
   std::map<TableId, std::string> evaluated_tables_;

@@ -178,6 +178,7 @@ void ProgramCall::generate_defaults() {
 
 void ProgramCall::discard_outdated_defaults() {
   if (original_->catalog_revision != client_.catalog.get_revision()) {
+    client_.catalog.delay_schema_changes(compute_age());
     program_ = original_->program;
     target.size -= arguments_.size() - original_->arguments_size;
     arguments_ = arguments_.substr(0, original_->arguments_size);
@@ -296,11 +297,14 @@ void ProgramCall::append_transaction(Buffer& output, const RequestHeader& header
     request.flags.bits &= ~kReplyWhenDurableFlag;
   }
   if (was_sent_) [[unlikely]] {
-    request.flags.age_milliseconds =
-        (client_.context.compute_deadline(timeout_) - target.deadline) / 1ms;
+    request.flags.age_milliseconds = std::max<std::int64_t>(compute_age() / 1ms, 1);
   }
   was_sent_ = true;
   append_frame(output, request);
+}
+
+Duration ProgramCall::compute_age() const {
+  return client_.context.compute_deadline(timeout_) - target.deadline;
 }
 
 void ProgramCall::handle_refusal(const Refusal& refusal) {

@@ -47,6 +47,8 @@ class ProgramCall final : public TransactionCall,
   Result<bool> collect_hints(bool has_requested_hints);
   void choose_home();
   void prefetch_hint();
+  // Returns the time since the call began.
+  [[nodiscard]] Duration compute_age() const;
   // Sets `arguments_` to the concatenation. Precondition: no part points into it.
   void store_arguments(ByteView read_set, ByteView encoded_parameters, Parameters parameters);
 

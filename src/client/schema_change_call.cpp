@@ -11,7 +11,8 @@ void SchemaChangeCall::start(const ChangeRequest& request, TransactionCallback c
   reset(std::move(callback), nullptr, id_owner);
   target.deadline = client_.context.compute_deadline();
   encoded_change_ = encode_to_string(request.change);
-  encoded_options_ = request.options.is_empty() ? "" : encode_to_string(request.options);
+  options_ = request.options;
+  start_time_ = client_.context.now;
   if (encoded_change_.size() > kMaxCatalogSize) {
     return abandon(make_error(ErrorCode::kLimitExceeded,
                               "the schema change's size is {} bytes; expected at most {}",
@@ -22,16 +23,19 @@ void SchemaChangeCall::start(const ChangeRequest& request, TransactionCallback c
 }
 
 void SchemaChangeCall::handle_catalog_refresh() {
-  if (client_.views.get_view().value().active_version >= kVersion6) {
-    encoded_change_ += std::exchange(encoded_options_, {});
-  }
   create_id(client_.router.choose_online_partition());
   client_.dispatcher.submit(*this);
 }
 
 void SchemaChangeCall::append_transaction(Buffer& output, const RequestHeader& header,
                                           WorkerLink& /*link*/) {
-  append_frame(output, SchemaChangeRequest{header, get_identity(), {encoded_change_}});
+  if (std::exchange(was_sent_, true)) {
+    options_.age_milliseconds = (client_.context.now - start_time_) / 1ms;
+  }
+  const bool has_options =
+      !options_.is_empty() && client_.views.get_view().value().active_version >= kVersion6;
+  const std::string payload = encoded_change_ + (has_options ? encode_to_string(options_) : "");
+  append_frame(output, SchemaChangeRequest{header, get_identity(), {payload}});
 }
 
 void SchemaChangeCall::release() {

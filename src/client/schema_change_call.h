@@ -18,7 +18,9 @@ class SchemaChangeCall final : public TransactionCall {
   void release() override;
 
   std::string encoded_change_;
-  std::string encoded_options_;
+  ChangeOptions options_;
+  TimePoint start_time_;
+  bool was_sent_ = false;
 };
 
 }  // namespace tessdb

@@ -36,6 +36,7 @@ void SequenceAllocator::allocate_values(const std::string& table, const std::str
   if (is_new) {
     std::tie(sequence.table, sequence.column) = entry->first;
   }
+  allocation.start_time = client_.context.now;
   sequence.waiting.push_back(std::move(allocation));
   next_poll_time_ =
       std::min(next_poll_time_, client_.context.now + client_.context.options.probe_delay);
@@ -116,6 +117,10 @@ void SequenceAllocator::handle_reservation(Sequence& sequence, std::uint32_t gen
 // Whatever became of a reservation, another one is safe. Each allocation has its own deadline.
 void SequenceAllocator::handle_failure(Sequence& sequence, const Status& status) {
   const ErrorCode code = status.get_code();
+  if (code == ErrorCode::kSchemaChanged) {
+    client_.catalog.delay_schema_changes(client_.context.now -
+                                         sequence.reserving.front().start_time);
+  }
   for (Allocation& allocation : sequence.reserving) {
     if (code == ErrorCode::kSchemaChanged
             ? allocation.requires_current_catalog

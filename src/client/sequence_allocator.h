@@ -22,6 +22,7 @@ class SequenceAllocator {
     // For a caller that would discard the values: it gets kSchemaChanged if the catalog is
     // outdated.
     bool requires_current_catalog = false;
+    TimePoint start_time{};  // Set by allocate_values.
   };
 
   explicit SequenceAllocator(ClientComponents& client) : client_(client) {}

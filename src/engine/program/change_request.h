@@ -6,15 +6,21 @@
 #include <optional>
 #include <vector>
 
+#include "common/time.h"
 #include "engine/program/catalog_change.h"
 
 namespace tessdb {
+
+// A worker that refuses a request for its older schema version delays the next change by that
+// request's age, until at most this long after the last change.
+inline constexpr Duration kMaxSchemaChangeDelay = 1s;
 
 struct ChangeOptions {
   static constexpr bool kIsExtensible = true;
 
   [[nodiscard]] bool is_empty() const {
-    return !checked_version && required_epochs.empty() && object_changes.empty() && !check_change;
+    return !checked_version && required_epochs.empty() && object_changes.empty() && !check_change &&
+           age_milliseconds == 0;
   }
 
   // The change fails with kSchemaChanged unless Catalog::has_definitions_of this version.
@@ -25,6 +31,7 @@ struct ChangeOptions {
   // These two commit together with the change.
   std::vector<SqlObjectChange> object_changes{};
   std::optional<ChangeCheck> check_change{};
+  std::uint32_t age_milliseconds = 0;  // As in RequestFlags.
 };
 
 struct ChangeRequest {

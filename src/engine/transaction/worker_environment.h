@@ -18,6 +18,7 @@
 #include "engine/transaction/program_registry.h"
 #include "engine/transaction/release_condition.h"
 #include "engine/transaction/scan_fence.h"
+#include "engine/transaction/schema_change_delay.h"
 #include "engine/transaction/scratch_space.h"
 #include "engine/transaction/transaction_messages.h"
 #include "engine/transaction/transaction_metrics.h"
@@ -142,8 +143,7 @@ struct WorkerEnvironment {
   ReleaseCondition* release_condition = nullptr;  // Null if the reply rule suffices.
   PrepareBudget prepare_budget;
   WorkerSlices slices;
-  // Until then, requests that a catalog change has refused may return before the next one.
-  TimePoint next_catalog_change_time;
+  SchemaChangeDelay schema_change_delay;
   CommittedVersions committed_versions;
   EpochUpdate epochs;
   WriteAdmission write_admission{epochs};

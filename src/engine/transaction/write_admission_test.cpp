@@ -24,6 +24,27 @@ struct WriteAdmissionTest : ::testing::Test, AccountCluster {
   }
 };
 
+TEST_F(WriteAdmissionTest, ResentSchemaChangePassesABacklogByItsAge) {
+  refuse_writes(/*is_for_backlog=*/true);
+  const DropTable change{"account"};
+  EXPECT_EQ(find_refusal(send_schema_change(change)), RefusalReason::kNotServing);
+  EXPECT_EQ(find_code(send_checked_change(change, {.age_milliseconds = 300})), ErrorCode::kOk);
+}
+
+TEST_F(WriteAdmissionTest, StaleRequestsDelayASchemaChangeForAtMostOneSecond) {
+  TestRequest stale_read = build_request(make_read({ids[1]}));
+  stale_read.fields.flags.age_milliseconds = 900;
+  ASSERT_EQ(find_code(send_schema_change(AddColumn{"account", {"first"}})), ErrorCode::kOk);
+  send_request(stale_read);
+  const RequestId change = send_schema_change(AddColumn{"account", {"second"}});
+  for (int step = 0; step < 13; ++step) {
+    EXPECT_TRUE(step >= 9 || !find_code(change)) << step;
+    send_request(stale_read);
+    run_for(100ms);
+  }
+  EXPECT_EQ(find_code(change), ErrorCode::kOk);
+}
+
 TEST_F(WriteAdmissionTest, OldestWritePassesTheBacklogOfItsHomeAndItsParticipant) {
   refuse_writes(/*is_for_backlog=*/true);
   EXPECT_FALSE(commit_transfer(100ms));

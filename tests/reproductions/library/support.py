@@ -1,9 +1,7 @@
 """Common code of the reproductions that use the installed C++ library."""
 
-import time
-
 from harness.cluster import STABLE_VIEW_SETTINGS
-from harness.programs import kill_program, run_program, start_program
+from harness.programs import run_program
 from reproductions.common import get_client_path, require, start_cluster
 
 
@@ -15,29 +13,6 @@ def run_client(cluster, source_name, *arguments, timeout_seconds=100):
     output = run_program(command, timeout=timeout_seconds).stdout
     print(output, end="")
     return dict(line.split(" ", 1) for line in output.splitlines())
-
-
-def run_beside_schema_changes(directory, kinds, delay_milliseconds=5):
-    """Return the report of a client with delayed packets, and the rate at which another one
-    truncates an unrelated table.
-    """
-    source_name = "run_beside_schema_changes.cpp"
-    with start_cluster(directory, partitionable=True, settings={"cluster.partitions_per_worker":
-                                                                2}) as cluster:
-        cluster.wait_until_healthy()
-        run_client(cluster, source_name, "create")
-        cluster.network.delay_packets("client_a", delay_milliseconds)
-        log_path, start_time = cluster.directory / "changes.log", time.monotonic()
-        changer = start_program([
-            *cluster.network.get_command_prefix(None),
-            get_client_path(source_name), cluster.config_path, "change"], log_path)
-        cluster.cleanup.callback(kill_program, changer)
-        time.sleep(1)
-        report = run_client(cluster, source_name, *kinds)
-        change_count = len(log_path.read_text().splitlines())
-        require(changer.poll() is None and change_count > 20,
-                f"only {change_count} schema changes ran")
-        return report, round(change_count / (time.monotonic() - start_time))
 
 
 def check_loop(directory, kind, row_count):

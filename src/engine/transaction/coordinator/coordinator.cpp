@@ -66,6 +66,22 @@ std::unique_ptr<RunningTransaction> create_transaction(const HomeServices& home,
   return std::make_unique<DependentRead>(home, number, std::move(request));
 }
 
+// Replaces `transaction` while it asks for the other protocol.
+void start_successors(const HomeServices& home, std::unique_ptr<RunningTransaction>& transaction) {
+  while (transaction->get_successor_kind() != TransactionKind::kUnknown)
+    [[unlikely]] {
+      transaction->retain_request();
+      if (transaction->get_successor_kind() == TransactionKind::kPlannable) {
+        transaction = std::make_unique<PlannedTransaction>(home, *transaction);
+      } else if (transaction->get_request().get_fields().identity) {
+        transaction = std::make_unique<DependentWrite>(home, *transaction);
+      } else {
+        transaction = std::make_unique<DependentRead>(home, *transaction);
+      }
+      transaction->handle_timer();
+    }
+}
+
 }  // namespace
 
 Coordinator::Coordinator(const HomeServices& home)
@@ -84,10 +100,7 @@ void Coordinator::update_transaction(std::uint64_t number, Update&& update) {
   Entry& entry = entries_[number % kMaxEntryCount];
   TESSDB_CHECK(entry.transaction && entry.transaction->get_number() == number);
   update(*entry.transaction);
-  if (entry.transaction->needs_plan()) [[unlikely]] {
-    entry.transaction = std::make_unique<PlannedTransaction>(home_, *entry.transaction);
-    entry.transaction->handle_timer();
-  }
+  start_successors(home_, entry.transaction);
   const RunningTransaction& transaction = *entry.transaction;
   if (!transaction.is_finished()) {
     return record_times(entry);
@@ -183,6 +196,7 @@ void Coordinator::start_transaction(const Requester* requester, TransactionReque
   }
   transaction->set_classification(kind, request_class);
   transaction->handle_timer();
+  start_successors(home_, transaction);
   // The waiters for a stalled worker leave capacity for the transactions that do not need it, and
   // bulk ones for the normal waiters.
   if (transaction->is_waiting_for_admission()) [[unlikely]] {
@@ -358,6 +372,8 @@ void Coordinator::refuse_all(RefusalReason reason, const Status& status) {
 
 TimePoint Coordinator::poll() {
   const TimePoint now = home_.primary.environment.now;
+  home_.primary.environment.schema_change_delay.observe_version(
+      home_.primary.state.get_catalog().get_version(), now);
   if (now >= next_sweep_time_) {
     next_sweep_time_ = now + kSweepInterval;
     sweep_entries();

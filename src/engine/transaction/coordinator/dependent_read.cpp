@@ -52,8 +52,9 @@ bool DependentRead::run_stage() {
 }
 
 bool DependentRead::takes_locks() const {
-  return failed_validation_count_ >=
-         (get_request_class() <= RequestClass::kSmall ? kMaxFailedValidationCount : 1);
+  return needs_home_locks() ||
+         failed_validation_count_ >=
+             (get_request_class() <= RequestClass::kSmall ? kMaxFailedValidationCount : 1);
 }
 
 void DependentRead::extend_step(ParticipantRequest& step) {

@@ -11,7 +11,7 @@ namespace tessdb {
 // - Its last round, if that went to one partition and the home's rows are older. The rows of that
 //   partition are not validated, so they may change at any rate.
 // - Its last execution. All remote rows are validated.
-// After several failed validations it fetches with shared locks.
+// After several failed validations or wasted rounds it fetches with shared locks.
 class DependentRead final : public DependentTransaction {
  public:
   using DependentTransaction::DependentTransaction;

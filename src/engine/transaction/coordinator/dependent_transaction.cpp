@@ -103,9 +103,9 @@ std::optional<Lock> DependentTransaction::evaluate_work(LocalWork& work) {
 }
 
 bool DependentTransaction::accept_failure() {
-  if (is_plannable() &&
+  if ((is_plannable() || has_dropped_plan()) &&
       get_attempt().get_totals().failure.status.get_code() == ErrorCode::kLimitExceeded) {
-    request_plan();
+    is_plannable() ? request_plan() : refuse_stale_hint();
     return false;
   }
   if (has_predicted_branch_) {
@@ -192,22 +192,26 @@ bool DependentTransaction::lacks_rows() const {
 
 std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_rows(
     std::span<const RowAccess> accesses, StepKind kind, bool confirms_read) {
-  ++round_count_;
-  // Other writes may keep changing the unique keys of the unlocked rows, each costing a round.
-  constexpr std::uint32_t kMaxUnlockedRoundCount = 8;
-  if (round_count_ > kMaxUnlockedRoundCount && kind == StepKind::kPrepare &&
-      find_home_lock_holder() == nullptr &&
-      !environment_.evaluator.get_output().index_changes.empty()) [[unlikely]] {
+  const bool has_home_changed = track_progress();
+  if (needs_home_locks_) [[unlikely]] {
     if (get_request().get_delegated_identity() && raise_budget()) {
       return std::nullopt;
     }
-    lock_home_keys(environment_.evaluator.list_dependent_locks(primary_.id, true), kind, 2);
+    if (!takes_locks(kind) && !is_write()) {
+      retry_attempt();
+      return std::nullopt;
+    }
   }
   const std::span<const AccessBatch::Part> parts = environment_.scratch.access_batch.split_accesses(
       accesses, [&](const RowAccess& access) { return access.partition != primary_.id; });
   if (!std::ranges::all_of(parts, [&](const auto& part) { return admit_step(part.partition); }) ||
       (kind == StepKind::kPrepare && may_be_contended() && !admit_prepares(parts))) {
     return std::nullopt;
+  }
+  // A change that preceded the locks can have led to other rows of the home.
+  if (needs_home_locks_ && takes_locks(kind) &&
+      (has_home_changed || find_home_lock_holder() == nullptr)) [[unlikely]] {
+    lock_home_rows(kind);
   }
   for (const AccessBatch::Part& part : parts) {
     ParticipantRequest step = build_step(part.partition, kind, parts.size());
@@ -219,6 +223,44 @@ std::optional<std::span<const AccessBatch::Part>> DependentTransaction::fetch_ro
     get_attempt().send_step(step);
   }
   return parts;
+}
+
+bool DependentTransaction::track_progress() {
+  constexpr std::uint32_t kMaxWastedRoundCount = 3;
+  // New rows at the home can also make each execution go further than the last one.
+  constexpr std::uint32_t kMaxUnlockedRoundCount = 16;
+  const ExecutionOutput& output = environment_.evaluator.get_output();
+  const RowVersion previous_version =
+      std::exchange(round_version_, make_row_version(primary_.state.get_last_position()));
+  const std::ptrdiff_t resolved_count =
+      std::ssize(output.accesses) - std::ssize(output.missing_accesses);
+  if (round_count_++ == 0) [[likely]] {
+    resolved_access_count_ = resolved_count;
+    return false;
+  }
+  const bool has_home_changed = std::ranges::any_of(output.accesses, [&](const RowAccess& access) {
+    return access.partition == primary_.id && access.read.version > previous_version;
+  });
+  if (has_home_changed) {
+    wasted_round_count_ += resolved_count <= resolved_access_count_ ? 1 : 0;
+    needs_home_locks_ |=
+        wasted_round_count_ >= kMaxWastedRoundCount || round_count_ > kMaxUnlockedRoundCount;
+  }
+  resolved_access_count_ = std::max(resolved_access_count_, resolved_count);
+  return has_home_changed;
+}
+
+void DependentTransaction::lock_home_rows(StepKind kind) {
+  Buffer ranges;
+  for (const RowAccess& access : environment_.evaluator.get_output().accesses) {
+    if (access.partition == primary_.id && access.read.is_range) {
+      encode(ranges, access);
+    }
+  }
+  environment_.count_event("home_lock_rounds_total",
+                           "Rounds that locked the home's rows, because those kept changing");
+  lock_home_keys(environment_.evaluator.list_dependent_locks(primary_.id, is_write()), kind, 2,
+                 ranges.get_view());
 }
 
 bool DependentTransaction::admit_prepares(std::span<const AccessBatch::Part> parts) {
@@ -254,7 +296,10 @@ void DependentTransaction::store_outcome() {
 }
 
 bool DependentTransaction::handle_stale_hint() {
-  refuse_stale_hint({{ErrorCode::kConflict, "a unique key hint is stale"}});
+  if (accept_stale_hint()) {
+    return false;
+  }
+  refuse_stale_hint();
   return true;
 }
 

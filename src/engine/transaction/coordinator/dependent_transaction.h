@@ -7,7 +7,8 @@ namespace tessdb {
 // A transaction whose rows, or whose writes in other partitions, depend on what it reads. One
 // partition executes the whole program, on its own rows and on copies of the others. An execution
 // that lacks rows names them; they are fetched, and the program runs again from the start. Only the
-// last execution counts, so the executing partition locks none of its own rows.
+// last execution counts, so the executing partition locks its own rows only if other writes
+// keep changing what it needs.
 class DependentTransaction : public RunningTransaction {
  public:
   using RunningTransaction::RunningTransaction;
@@ -25,10 +26,13 @@ class DependentTransaction : public RunningTransaction {
   // Returns true if the last execution must be repeated with more rows.
   [[nodiscard]] bool lacks_rows() const;
   [[nodiscard]] std::uint32_t get_round_count() const { return round_count_; }
+  // Returns true once changes of the home's rows have cost too many rounds. The next locking round
+  // then locks those rows too.
+  [[nodiscard]] bool needs_home_locks() const { return needs_home_locks_; }
   // Drops the fetched rows, and gives the attempt all of its budget and rounds again.
   void restart_rounds();
   // Sends one round of steps. Returns their partitions' parts, valid until the next execution.
-  // Returns std::nullopt if the attempt has ended to wait for admission.
+  // Returns std::nullopt if the attempt has ended instead.
   std::optional<std::span<const AccessBatch::Part>> fetch_rows(std::span<const RowAccess> accesses,
                                                                StepKind kind,
                                                                bool confirms_read = false);
@@ -52,6 +56,10 @@ class DependentTransaction : public RunningTransaction {
   // Returns false if the attempt has ended instead, because a plan or an attempt without predicted
   // branches may avoid the failure in the totals.
   bool accept_failure();
+  // Precedes each round. Returns true if the home's rows that the last execution has read have
+  // changed since the previous round.
+  bool track_progress();
+  void lock_home_rows(StepKind kind);
   // Returns what the attempt's executions and fetches have left. Its bytes are for fetched rows.
   [[nodiscard]] WorkAmount get_remaining_budget() const;
   // Returns true if the last execution has exceeded the budget, or left none for its missing rows.
@@ -60,6 +68,11 @@ class DependentTransaction : public RunningTransaction {
   [[nodiscard]] WorkAmount compute_fetch_budget(std::size_t partition_count) const;
 
   std::uint32_t round_count_ = 0;
+  // The highest number of accesses that an execution of this attempt did not lack.
+  std::ptrdiff_t resolved_access_count_ = 0;
+  RowVersion round_version_ = 0;          // Of the home, at the last round.
+  std::uint32_t wasted_round_count_ = 0;  // Of all attempts.
+  bool needs_home_locks_ = false;
   bool predicts_branches_ = true;
   bool has_predicted_branch_ = false;  // In this attempt.
 };

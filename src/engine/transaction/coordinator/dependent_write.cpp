@@ -118,7 +118,7 @@ bool DependentWrite::choose_decider() {
   if (get_request_class() == RequestClass::kLarge) [[unlikely]] {
     return continue_unlocked_run();
   }
-  if (!named_decider && !output.home_partition && lacks_rows()) {
+  if (!named_decider && !output.home_partition && lacks_rows() && !needs_home_locks()) {
     return fetch_rows(output.missing_accesses, StepKind::kRead).has_value();
   }
   const PartitionId decider = named_decider.value_or(output.home_partition.value_or(primary_.id));
@@ -138,7 +138,7 @@ bool DependentWrite::continue_unlocked_run() {
   // One round for more rows could truncate ranges differently, and so exceed the limit on them.
   constexpr std::size_t kMaxRefetchedSize = kMaxResultsSize / 4;
   const ExecutionOutput& output = environment_.evaluator.get_output();
-  if (lacks_rows() && get_round_count() < kMaxUnlockedRunRoundCount) {
+  if (lacks_rows() && get_round_count() < kMaxUnlockedRunRoundCount && !needs_home_locks()) {
     return fetch_rows(output.missing_accesses, StepKind::kRead).has_value();
   }
   visit_encoded<RemoteWrite>(output.remote_writes.get_view(), [&](const RemoteWrite& write) {

@@ -157,7 +157,7 @@ void PlannedTransaction::run_home() {
   }
   const Failure& home_failure = environment_.evaluator.get_failure();
   if (environment_.evaluator.has_stale_hint()) {
-    refuse_stale_hint(home_failure);
+    handle_stale_plan(home_failure);
     return;
   }
   const bool has_remote_operation_failed =

@@ -14,7 +14,6 @@ constexpr int kAgePerBackoff = 4;
 constexpr Duration kMaxAgeBackoff = 250ms;
 // A catalog change needs all locks, so it would otherwise lose to every transaction in flight.
 constexpr Duration kInitialCatalogChangeAge = 250ms;
-constexpr Duration kMaxCatalogChangePause = 1s;
 
 // The votes of a larger request take longer without any stall.
 Duration scale_stall_timeout(Duration base, RequestClass request_class) {
@@ -57,6 +56,7 @@ RunningTransaction::RunningTransaction(const HomeServices& home, RunningTransact
   requesters_ = predecessor.requesters_;
   deadline_ = predecessor.deadline_;
   request_class_ = predecessor.request_class_;
+  has_dropped_plan_ = predecessor.has_dropped_plan_;
   // Messages of the earlier attempts may be in flight, so no AttemptId may repeat. Those attempts
   // do not count as retries.
   attempt_count_ = admission_wait_count_ = predecessor.attempt_count_;
@@ -216,7 +216,7 @@ bool RunningTransaction::raise_budget() {
 void RunningTransaction::request_plan() {
   abort_attempt();
   request_class_ = RequestClass::kLarge;
-  needs_plan_ = true;
+  successor_kind_ = TransactionKind::kPlannable;
 }
 
 void RunningTransaction::wait_in_large_request_queue(bool is_retry) {
@@ -277,7 +277,7 @@ void RunningTransaction::handle_vote(const Vote& vote) {
   } else if (vote.kind == VoteKind::kNotServing) {
     refuse(RefusalReason::kNotServing, vote.failure.status);
   } else if (vote.kind == VoteKind::kStaleHint && !is_other_generation) {
-    refuse_stale_hint(vote.failure);
+    handle_stale_plan(vote.failure);
   } else {
     has_retry_vote_ |= vote.kind == VoteKind::kRetry || is_other_generation;
     has_exceeded_budget_ |= vote.exceeds_budget;
@@ -356,6 +356,24 @@ void RunningTransaction::refuse_unbound_request(const Status& status) {
              ? RefusalReason::kGroupOffline
              : RefusalReason::kNotServing,
          status);
+}
+
+bool RunningTransaction::accept_stale_hint() {
+  if (get_fields().flags.age_milliseconds == 0) {
+    return false;
+  }
+  has_dropped_plan_ |=
+      std::exchange(kind_, TransactionKind::kDependent) == TransactionKind::kPlannable;
+  return true;
+}
+
+void RunningTransaction::handle_stale_plan(const Failure& failure) {
+  if (has_dropped_plan_ || !accept_stale_hint()) {
+    return refuse_stale_hint(failure);
+  }
+  abort_attempt();
+  has_dropped_plan_ = true;
+  successor_kind_ = TransactionKind::kDependent;
 }
 
 void RunningTransaction::refuse_stale_hint(const Failure& failure) {
@@ -454,12 +472,11 @@ bool RunningTransaction::admit_at_home() {
 }
 
 bool RunningTransaction::admit_schema_version() {
-  // The pause doubles with each refusal, until it suffices to fetch the catalog and to resend.
-  if (get_fields().schema_version < primary_.state.get_catalog().get_version()) [[unlikely]] {
+  if (const SchemaVersion version = primary_.state.get_catalog().get_version();
+      get_fields().schema_version < version) [[unlikely]] {
     const Duration age = environment_.now - start_time_ + get_fields().flags.age_milliseconds * 1ms;
-    environment_.next_catalog_change_time =
-        std::max(environment_.next_catalog_change_time,
-                 environment_.now + std::min(age, kMaxCatalogChangePause));
+    environment_.schema_change_delay.observe_version(version, environment_.now);
+    environment_.schema_change_delay.record_refusal(age, environment_.now);
   }
   return finish_unless_admitted(
       outcomes_.admit_schema_version(get_requesters(), get_fields().schema_version));
@@ -489,8 +506,9 @@ ParticipantRequest RunningTransaction::build_step(PartitionId partition, StepKin
 }
 
 void RunningTransaction::send_lock_step(PartitionId partition, const LockList& locks, StepKind kind,
-                                        std::size_t parallel_step_count) {
+                                        std::size_t parallel_step_count, ByteView ranges) {
   Buffer accesses;
+  accesses.append(ranges);
   for (const Lock lock : locks) {
     encode(accesses, RowAccess{.partition = partition,
                                .is_exclusive = lock.is_exclusive,
@@ -503,8 +521,8 @@ void RunningTransaction::send_lock_step(PartitionId partition, const LockList& l
 }
 
 void RunningTransaction::lock_home_keys(const LockList& locks, StepKind kind,
-                                        std::size_t parallel_step_count) {
-  send_lock_step(primary_.id, locks, kind, parallel_step_count);
+                                        std::size_t parallel_step_count, ByteView ranges) {
+  send_lock_step(primary_.id, locks, kind, parallel_step_count, ranges);
   has_home_locks_ = true;
 }
 

@@ -72,8 +72,9 @@ class RunningTransaction {
   [[nodiscard]] const TransactionRequest& get_request() const { return request_; }
   [[nodiscard]] std::uint64_t get_number() const { return number_; }
   [[nodiscard]] bool is_finished() const { return is_finished_; }
-  // Returns true if a PlannedTransaction must take over.
-  [[nodiscard]] bool needs_plan() const { return needs_plan_; }
+  // Returns kPlannable if a PlannedTransaction must take over, and kDependent if a
+  // DependentTransaction must.
+  [[nodiscard]] TransactionKind get_successor_kind() const { return successor_kind_; }
   [[nodiscard]] bool is_running(const AttemptId& attempt) const {
     return attempt_ && attempt_->get_id() == attempt;
   }
@@ -135,10 +136,12 @@ class RunningTransaction {
   [[nodiscard]] ParticipantRequest build_step(PartitionId partition, StepKind kind,
                                               std::size_t parallel_step_count) const;
   // Sends a step that only takes `locks`. Its vote adds FetchedRows without rows to the results.
+  // `ranges` are the encoded RowAccesses of ranges that it also locks and fetches.
   void send_lock_step(PartitionId partition, const LockList& locks, StepKind kind,
-                      std::size_t parallel_step_count);
+                      std::size_t parallel_step_count, ByteView ranges = {});
   // Likewise for the home's keys, so that no younger write changes their rows any more.
-  void lock_home_keys(const LockList& locks, StepKind kind, std::size_t parallel_step_count);
+  void lock_home_keys(const LockList& locks, StepKind kind, std::size_t parallel_step_count,
+                      ByteView ranges = {});
   // Returns LocalWork::lock_holder.
   [[nodiscard]] const AttemptId* find_home_lock_holder() const {
     return has_home_locks_ ? &get_attempt().get_id() : nullptr;
@@ -168,7 +171,15 @@ class RunningTransaction {
   bool lease_home_reads(std::span<const RowAccess> accesses);
   // `status` says why the request does not fit the catalog. The client retries a kUnavailable.
   void refuse_unbound_request(const Status& status);
-  void refuse_stale_hint(const Failure& failure);
+  // Returns true if the transaction must go on through the index. A first send is refused instead,
+  // so that the client corrects its cache; but new hints may be stale again whenever they arrive.
+  bool accept_stale_hint();
+  // Returns true if it was plannable before it accepted a stale hint.
+  [[nodiscard]] bool has_dropped_plan() const { return has_dropped_plan_; }
+  // Ends the attempt of a plan, which cannot reach the partition of the row.
+  void handle_stale_plan(const Failure& failure);
+  void refuse_stale_hint(const Failure& failure = {
+                             {ErrorCode::kConflict, "a unique key hint is stale"}});
   void retry_attempt();
   // Ends the attempt without starting another.
   void abort_attempt(const std::optional<DeciderRefusal>& refusal = std::nullopt);
@@ -251,7 +262,8 @@ class RunningTransaction {
   TimePoint deadline_ = TimePoint::min();
   TimePoint wake_time_ = kNever;  // The end of a backoff, or of the wait for admission.
   bool is_finished_ = false;
-  bool needs_plan_ = false;
+  TransactionKind successor_kind_ = TransactionKind::kUnknown;
+  bool has_dropped_plan_ = false;
   TransactionKind kind_ = TransactionKind::kUnknown;
 
   std::uint32_t attempt_count_ = 0;

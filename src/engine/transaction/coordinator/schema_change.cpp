@@ -75,7 +75,7 @@ Status check_change_rows(ByteView logged_change, const RowStore& store) {
 }
 
 bool SchemaChange::begin_attempt() {
-  if (environment_.now < environment_.next_catalog_change_time) {
+  if (environment_.schema_change_delay.is_active(environment_.now)) {
     retry_attempt();
     return false;
   }

@@ -2,6 +2,7 @@
 
 #include "common/errors.h"
 #include "engine/program/bound_program.h"
+#include "engine/program/change_request.h"
 #include "engine/transaction/program_registry.h"
 
 namespace tessdb {
@@ -18,7 +19,11 @@ class TransactionRequest {
 
   explicit TransactionRequest(const SchemaChangeRequest& request)
       : payload_(request.change.bytes),
-        fields_{request.header, ExecuteMode::kWrite, 0, request.identity} {}
+        fields_{request.header, ExecuteMode::kWrite, 0, request.identity} {
+    if (const std::optional<ChangeRequest> change = decode_change_request(payload_)) {
+      fields_.flags.age_milliseconds = change->options.age_milliseconds;
+    }
+  }
 
   // Copies the payload, unless that was done before, and drops the binding. Earlier views of the
   // request keep pointing into the frame.

@@ -121,7 +121,7 @@ void Participant::handle_step(const ParticipantRequest& step) {
                                                              .failure = {refusal}});
   } else if (const bool is_too_early =
                  !step.catalog_change.empty() &&
-                 (primary_.environment.now < primary_.environment.next_catalog_change_time ||
+                 (primary_.environment.schema_change_delay.is_active(primary_.environment.now) ||
                   slices_.has_final_prepare(step.slice_owner.value_or(0)));
              !is_too_early && must_wait_for_catalog(step)) {
     wait_for_key(step, kCatalogKey, takes_locks(step.kind));

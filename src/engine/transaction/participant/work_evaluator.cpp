@@ -159,7 +159,8 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
   }
   const PrepareTable& prepares = state.get_prepare_table();
   PendingWriteFinder finder(state);
-  RangeConflictFinder range_finder(state);
+  RangeConflictFinder range_finder(state,
+                                   work.lock_holder != nullptr ? *work.lock_holder : AttemptId());
   for (const RowAccess& access : get_output().accesses) {
     if (access.partition != work.partition) {
       continue;
