@@ -23,7 +23,7 @@ standby dies during the observer's restart, and the observer restarts during a f
 ## What the model and the tests found
 
 - The model: releases at the standby must hold at one time. A process releases, loses its disk, is admitted again, and only then the second one releases (`RELEASE_NOT_CONFIRMED`).
-  The watermark has the same gap in theory, if one supervisor misses a whole disk replacement while the other voter's sync stalls. It is not closed.
+  The watermark has the same gap in theory, if one supervisor misses a whole disk replacement while the other voter's sync stalls. [KB8](bugs/KB8.md) closed it.
 - The view that arms a term can be chosen long after the leader asked for it, so the observer confirms the term itself (`SKIPS_CONFIRMATION`).
 - A primary that loses its quorum also stops protection. Its leader would have obtained a release in its last second, and so prevented the failover. It now needs quorum evidence of the last 300 ms.
 - The arbitrator knows no epochs, so it would have accepted leases from a standby that is far behind, and passed them on. Only serving data nodes accept them.

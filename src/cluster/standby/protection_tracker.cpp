@@ -63,7 +63,7 @@ DiskEpochs ProtectionTracker::collect_disks(TimePoint now) const {
   return disks;
 }
 
-void ProtectionTracker::update_epochs(TimePoint now, std::optional<Epoch> min_epoch) {
+bool ProtectionTracker::update_epochs(TimePoint now, std::optional<Epoch> min_epoch) {
   const std::vector<Epoch>& restart_epochs = description_.primary_view.restart_epochs;
   const DiskEpochs disks = collect_disks(now);
   const Epoch last_common = find_last_common_epoch(description_, disks);
@@ -87,14 +87,52 @@ void ProtectionTracker::update_epochs(TimePoint now, std::optional<Epoch> min_ep
       list_groups_without_epoch(description_.topology, disks, candidate).empty()) {
     watermark_ = std::max(watermark_, candidate);
   }
-  std::vector<Epoch> watermarks;
+  const bool has_new_watermarks = record_watermarks(now);
+  confirm_watermarks();
+  return has_new_watermarks;
+}
+
+bool ProtectionTracker::record_watermarks(TimePoint now) {
+  constexpr std::size_t kMaxUnconfirmedCount = 256;
+  ReportedWatermarks reported{now};
+  std::vector<Epoch> epochs;
   for (const auto& [node, process] : processes_) {
     if (is_voter(process)) {
-      watermarks.push_back(process.report.watermark);
+      reported.watermarks[{node, process.incarnation}] = process.report.watermark;
+      epochs.push_back(process.report.watermark);
     }
   }
-  protected_epoch_ = std::max(
-      protected_epoch_, find_value_of_count(watermarks, description_.get_majority(), Epoch{}));
+  reported.majority_epoch = find_value_of_count(epochs, description_.get_majority(), Epoch{});
+  if (reported.majority_epoch <= protected_epoch_ ||
+      (!unconfirmed_watermarks_.empty() &&
+       unconfirmed_watermarks_.back().watermarks == reported.watermarks)) {
+    return false;
+  }
+  const bool is_new_epoch = unconfirmed_watermarks_.empty() ||
+                            unconfirmed_watermarks_.back().majority_epoch < reported.majority_epoch;
+  if (unconfirmed_watermarks_.size() == kMaxUnconfirmedCount) {
+    unconfirmed_watermarks_.pop_front();
+  }
+  unconfirmed_watermarks_.push_back(std::move(reported));
+  return is_new_epoch;
+}
+
+void ProtectionTracker::confirm_watermarks() {
+  for (const ReportedWatermarks& reported : unconfirmed_watermarks_) {
+    std::vector<Epoch> epochs;
+    for (const auto& [member, watermark] : reported.watermarks) {
+      const Process& process = processes_.at(member.node);
+      if (process.incarnation == member.incarnation && is_voter(process) &&
+          process.echo_time >= reported.time) {
+        epochs.push_back(watermark);
+      }
+    }
+    protected_epoch_ = std::max(protected_epoch_,
+                                find_value_of_count(epochs, description_.get_majority(), Epoch{}));
+  }
+  std::erase_if(unconfirmed_watermarks_, [&](const ReportedWatermarks& reported) {
+    return reported.majority_epoch <= protected_epoch_;
+  });
 }
 
 Epoch ProtectionTracker::get_retained_epoch() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cluster/standby/standby_messages.h"
 #include "cluster/standby/standby_view.h"
 
@@ -10,7 +12,9 @@ namespace tessdb {
 //
 // An epoch becomes the watermark when a disk of every group restores it, and so does every other
 // disk that keeps up. It is protected once a majority of the processes has synced that watermark,
-// because a promotion freezes a majority and starts from its highest one.
+// because a promotion freezes a majority and starts from its highest one. They must have held it at
+// one time: a process could otherwise lose it with its disk, and be admitted again by voters that
+// lack it. So each also answers an announcement from after the last one's report.
 class ProtectionTracker {
  public:
   // `description` outlives the tracker, and only its `primary_view` changes.
@@ -20,7 +24,8 @@ class ProtectionTracker {
   void record_report(Member sender, const StandbyReport& report, TimePoint echo_time,
                      TimePoint now);
   // The first watermark of the standby is at least `min_epoch`. There is none without that.
-  void update_epochs(TimePoint now, std::optional<Epoch> min_epoch = Epoch{});
+  // Returns true if the voters must now get an announcement, whose echo protects an epoch.
+  bool update_epochs(TimePoint now, std::optional<Epoch> min_epoch = Epoch{});
 
   void request_release(FailoverTerm term) {
     requested_release_ = std::max(requested_release_, term);
@@ -56,6 +61,15 @@ class ProtectionTracker {
     bool has_reached_last_target = false;
   };
 
+  // The watermarks that the voters had reported by `time`.
+  struct ReportedWatermarks {
+    TimePoint time;
+    Epoch majority_epoch;
+    std::map<Member, Epoch> watermarks;
+  };
+
+  bool record_watermarks(TimePoint now);
+  void confirm_watermarks();
   [[nodiscard]] DiskEpochs collect_disks(TimePoint now) const;
   [[nodiscard]] bool is_voter(const Process& process) const {
     return process.report.is_voter && process.report.pairing == description_.pairing;
@@ -65,6 +79,7 @@ class ProtectionTracker {
   std::map<NodeId, Process> processes_;
   Epoch watermark_;
   Epoch protected_epoch_;
+  std::deque<ReportedWatermarks> unconfirmed_watermarks_;  // In the order of their times.
   FailoverTerm requested_release_;
 };
 

@@ -52,6 +52,37 @@ TEST_F(ProtectionTrackerTest, EpochIsProtectedOnceAMajorityOfVotersHasSyncedIt) 
   EXPECT_EQ(tracker_.get_protected_epoch(), (Epoch{1, 6}));
 }
 
+// Node 1 loses its disk after its report, and another supervisor admits its successor while only
+// node 2 has the watermark.
+TEST_F(ProtectionTrackerTest, MajorityMustHoldTheWatermarkAtOneTime) {
+  send_reports({1, 2}, make_report(7, 7));
+  now_ += 5s;
+  send_reports({2, 3}, make_report(7, 7));
+  now_ += 1ms;
+  send_reports({2, 3}, make_report(7, 7));
+  EXPECT_EQ(tracker_.get_protected_epoch(), Epoch{});
+  now_ += 1ms;
+  tracker_.record_report({{1}, {11}}, make_report(7, 6), now_, now_);
+  tracker_.update_epochs(now_);
+  EXPECT_EQ(tracker_.get_protected_epoch(), Epoch{});
+  now_ += 1ms;
+  send_reports({2, 3}, make_report(7, 7));
+  EXPECT_EQ(tracker_.get_protected_epoch(), (Epoch{1, 6}));
+  send_reports({2, 3, 4}, make_report(7, 7));
+  EXPECT_EQ(tracker_.get_protected_epoch(), (Epoch{1, 7}));
+}
+
+TEST_F(ProtectionTrackerTest, EchoesThatLagBehindTheWatermarksStillProtectEpochs) {
+  for (std::uint64_t number = 1; number <= 20; ++number) {
+    now_ += 40ms;
+    for (const std::uint16_t node : {1, 2, 3}) {
+      tracker_.record_report({{node}, {node}}, make_report(number, number), now_ - 120ms, now_);
+    }
+    EXPECT_TRUE(tracker_.update_epochs(now_));
+  }
+  EXPECT_EQ(tracker_.get_protected_epoch(), (Epoch{1, 17}));
+}
+
 TEST_F(ProtectionTrackerTest, StalledNodeDelaysTheWatermarkOnlyBrieflyAndRetainsTheLog) {
   send_reports({1, 2, 3, 4}, make_report(7, 7));
   send_reports({1, 2, 3}, make_report(8, 7));

@@ -47,14 +47,14 @@ TimePoint StandbySupervisor::poll(TimePoint now) {
   }
   const Epoch watermark = tracker_.get_watermark();
   const Epoch protected_epoch = tracker_.get_protected_epoch();
-  tracker_.update_epochs(
+  const bool needs_echo = tracker_.update_epochs(
       now, tracker_.get_watermark() == Epoch{} ? find_min_protected_epoch() : std::nullopt);
   const bool has_new_epoch = tracker_.get_protected_epoch() != protected_epoch;
   if (is_heartbeat_due || has_new_epoch) {
     next_heartbeat_time_ = now + kSiteHeartbeatInterval;
     ping_primary();
   }
-  if (is_heartbeat_due || has_new_epoch || tracker_.get_watermark() != watermark) {
+  if (is_heartbeat_due || has_new_epoch || needs_echo || tracker_.get_watermark() != watermark) {
     announce_epochs(now);
   }
   return next_heartbeat_time_;
