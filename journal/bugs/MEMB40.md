@@ -16,5 +16,11 @@
   witness. With witnesses, a short checkpoint takes about three epochs longer.
 - **Tests:** `WitnessLogScenarioTest.NodeThatIsAbsentDuringAPowerLossTakesOverAfterIt` and `CheckpointWaitsForTheStalledDisksOfTheWitnesses`.
 - **Failed attempt:** one unconfirmed notice at the start of each checkpoint. It missed stalled disks, new witnesses, copies and restarts.
-- **Why that limit stays:** the watermark now waits for the witnesses' syncs, so only a slow or bad witness disk leaves the gap. Waiting for that disk too would break the promise that one failing disk stops no durable epoch.
-  The loss needs that fault, a total power loss, and the loss of the group's only complete disk.
+- **Remainder, fixed:** the watermark skipped a witness whose disk was slow or bad. With a rack absent, a durable epoch was then on one disk, and a power loss with the loss of
+  that disk left the cluster waiting. The only witness of a group with one counted disk is no longer skipped. Several witnesses are a whole group, whose own log needs one
+  of their disks anyway, and a view replaces them after `disk_timeout`.
+- **Its cost:** while a rack of two is absent, or a node of a cluster of two, a slow disk of the arbitrator delays durable epochs, and a failed one stops writes after `max_durable_lag`.
+  Before, they stopped only when the arbitrator's memory was full. Nothing changes with two live replicas.
+- **Considered, not built:** adding the nodes of the remaining rack as witnesses beside the arbitrator would keep both promises, but every rule of the witness planner assumes whole sets.
+- **Its tests:** the script of MEMB40, and `WitnessFileScenarioTest.StalledArbitratorHasEveryDurableEpochOfALostLastDisk`. Three scenarios of that class required the skip. They still do with three
+  replicas, and require the wait with two.

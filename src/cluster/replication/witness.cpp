@@ -286,13 +286,19 @@ TimePoint Witness::poll_closes(TimePoint now) {
   }
   // A backfill can take long, and the status shows that it has not ended.
   const Lsn synced_lsn = log_.get_archive().find_synced_end(/*includes_backfill=*/false).lsn;
-  if (closes.release_epochs(log_.has_bad_disk(now) ? log_.get_commit_lsn() : synced_lsn, now) &&
-      follower_) {
+  // A durable epoch is on two disks. Among several witnesses, their own group needs one that syncs.
+  const bool is_second_disk =
+      get_group().witnesses.size() == 1 && get_group().list_counted_disks().size() < 2;
+  const bool has_new_epoch =
+      is_second_disk
+          ? closes.release_epochs(synced_lsn, TimePoint::min())
+          : closes.release_epochs(log_.has_bad_disk(now) ? log_.get_commit_lsn() : synced_lsn, now);
+  if (has_new_epoch && follower_) {
     for (const Member replica : get_group().live) {
       send_progress(replica.node);
     }
   }
-  return closes.get_deadline();
+  return is_second_disk ? kNever : closes.get_deadline();
 }
 
 void Witness::record_requirements(Lsn common_durable_lsn, std::uint64_t max_group_bytes) {

@@ -4,7 +4,6 @@ Nodes 2 and 4 have crashed, so the arbitrator keeps their log. Its syncs become 
 durable epoch advances without them. All processes lose power, and node 1 loses its disk, which has
 the only copy of those epochs. Control: the arbitrator's syncs are not delayed.
 """
-# Known issue: expected to fail.
 
 import contextlib
 

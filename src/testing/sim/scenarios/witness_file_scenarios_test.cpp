@@ -102,6 +102,9 @@ class WitnessFileScenarioTest : public ScenarioTest {
     return max_stall;
   }
 
+  // Otherwise the only witness has the second disk, for which the durable epoch must wait.
+  [[nodiscard]] static bool has_second_live_disk() { return GetParam() > 2; }
+
   std::optional<WitnessedLogCheck> log_check_;
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, WitnessFileScenarioTest, testing::Values(2, 3),
@@ -124,7 +127,8 @@ TEST_P(WitnessFileScenarioTest, PauseOfTheWitnessIsNoReasonToSkipItsDisk) {
   run_for(200ms);
   EXPECT_LT(get_monitor().get_durable_epoch(), write.epoch);
   run_for(options_.config.durability.disk_timeout);
-  EXPECT_GE(get_monitor().get_durable_epoch(), write.epoch);
+  EXPECT_EQ(get_monitor().get_durable_epoch() >= write.epoch, has_second_live_disk());
+  get_simulation().pause_thread(store, 0s);
 }
 
 TEST_P(WitnessFileScenarioTest, PeersAreErasedInAPowerLoss) {
@@ -242,7 +246,9 @@ TEST_P(WitnessFileScenarioTest, PromotionUsesTheLogOfARestartedArbitratorThatIsA
 TEST_P(WitnessFileScenarioTest, StalledWitnessFilesDelayDurableEpochsForHalfTheDiskTimeout) {
   start_cluster_without_a(2);
   for (const NodeId node : cluster_->list_processes()) {
-    get_simulation().pause_thread({node, kWitnessStoreActor}, 8s);
+    if (node != kArbitratorId || has_second_live_disk()) {
+      get_simulation().pause_thread({node, kWitnessStoreActor}, 8s);
+    }
   }
   const Duration stall = measure_durable_stall(10s);
   EXPECT_GE(stall, options_.config.durability.disk_timeout / 4);
@@ -250,13 +256,31 @@ TEST_P(WitnessFileScenarioTest, StalledWitnessFilesDelayDurableEpochsForHalfTheD
   EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
 }
 
-TEST_P(WitnessFileScenarioTest, FullWitnessDiskDelaysNoDurableEpoch) {
+TEST_P(WitnessFileScenarioTest, FullWitnessDiskDelaysDurableEpochsOnlyIfItIsTheSecondDisk) {
   start_cluster_without_a(1);
   Disk& disk = get_disk(kArbitratorId);
   disk.set_observer([&](DiskOperation, const std::string& name) {
     disk.get_conditions().is_full = name.starts_with("witness.");
   });
-  EXPECT_LE(measure_durable_stall(3s), 200ms);
+  const Duration stall = measure_durable_stall(3s);
+  EXPECT_TRUE(has_second_live_disk() ? stall <= 200ms : stall >= 2800ms);
+  disk.set_observer(nullptr);
+  disk.get_conditions().is_full = false;
+  commit_durable_write();
+}
+
+TEST_P(WitnessFileScenarioTest, StalledArbitratorHasEveryDurableEpochOfALostLastDisk) {
+  start_cluster_without_a(1);
+  crash_nodes({peers_.begin() + 1, peers_.end()});
+  wait_until_removed({peers_.begin() + 1, peers_.end()});
+  run_for(1500ms);  // The client learns the view.
+  Call write = commit_durable_write();
+  get_simulation().pause_thread({kArbitratorId, kWitnessStoreActor}, kIndefinitely);
+  run_for(3s);
+  cut_power(cluster_->list_processes());
+  erase_peers();
+  start_all_processes();
+  expect_service_with(write);
 }
 
 TEST_P(WitnessFileScenarioTest, FilesOfAnIdleGroupDoNotGrowByABlockInEachEpoch) {
