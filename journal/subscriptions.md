@@ -59,7 +59,5 @@ Decoding on the client's thread while the command formats raised the catch-up of
 
 ## Not built
 
-- A replaced disk gets no backfill of the earlier log, so a consumer that lags across the replacement of all disks of a group fails. So can one that keeps up, if the last replica with the
-  log loses power before it has synced the start of a peer's finished copy; no seed has shown that.
 - A backlog is decoded and encoded again at the nodes, one request at a time for each partition. Passing stored entries there too is the next step for the catch-up rate.
 - `pgoutput`. It needs whole rows for updates, which the log lacks.

@@ -21,10 +21,14 @@ enum class LogReadKind : std::uint8_t {
   // The records from about the durable epoch on, once the node retains the log for a subscription
   // that was inserted in ReadLogRequest::complete_epoch.
   kRecentRecords,
+  // From version 6 on: the first records that the node has from about the close of
+  // ReadLogRequest::complete_epoch on.
+  kRetainedRecords,
 };
 
 constexpr bool has_records(LogReadKind kind) {
-  return kind == LogReadKind::kRecords || kind == LogReadKind::kRecentRecords;
+  return kind == LogReadKind::kRecords || kind == LogReadKind::kRecentRecords ||
+         kind == LogReadKind::kRetainedRecords;
 }
 
 inline constexpr std::uint8_t kMaxLogReaderCount = 16;

@@ -18,6 +18,10 @@ namespace tessdb {
 using LogHistoryId = StrongId<struct LogHistoryIdTag, std::uint64_t>;
 using CheckpointId = StrongId<struct CheckpointIdTag, std::uint64_t>;
 
+// From version 6 on, entries of this image have records that a peer has supplied for the consumers
+// of the log. No restore reads them.
+inline constexpr LogHistoryId kRetainedLogImage{0x7265'7461'696e'6564};
+
 struct LogOffset {
   std::uint64_t segment = 0;  // Segments count from 1.
   std::uint64_t offset = 0;

@@ -79,6 +79,12 @@ void LogActor::handle_message(const Message& message, TimePoint now) {
   dispatch_message<PlanLogRead>(message,
                                 [&](PlanLogRead& read) { log_reads_.push_back(std::move(read)); });
   dispatch_message<RetainLog>(message, [&](const RetainLog& request) { retention_ = request; });
+  dispatch_message<StoreRetainedLog>(message, [&](const StoreRetainedLog& request) {
+    const LogEntry& entry = request.entry;
+    retained_entry_ = {
+        {request.request_id, entry.partition},
+        entry.first_lsn == 0 ? "" : encode_entry(compressor_.compress_records(entry))};
+  });
 }
 
 TimePoint LogActor::poll(TimePoint now) {
@@ -212,6 +218,9 @@ Status LogActor::write_pending_data(TimePoint now) {
       stored_partitions_.number) {
     directory_->set_stored_partitions(stored_partitions_.owned, stored_partitions_.incoming);
   }
+  if (retained_entry_) {
+    TESSDB_RETURN_IF_ERROR(write_retained_entry());
+  }
   if (should_await_watermark(now)) {
     return {};
   }
@@ -296,6 +305,17 @@ Status LogActor::write_watermark(const SyncWatermark& request) {
                                      : 0);
   overflow_gauge_.set(subscription_epoch > Epoch{} &&
                       subscription_epoch <= directory_->get_removed_epoch());
+  return {};
+}
+
+Status LogActor::write_retained_entry() {
+  auto& [reply, encoded_entry] = retained_entry_.value();
+  if (!encoded_entry.empty()) {
+    TESSDB_RETURN_IF_ERROR(directory_->append_entries(std::array{ByteView(encoded_entry)}));
+  }
+  reply.lsn = directory_->get_images(reply.partition).find_first_readable_lsn();
+  context_.transport.send(get_control_endpoint(context_.self.node), reply);
+  retained_entry_.reset();
   return {};
 }
 

@@ -33,6 +33,10 @@ class LogActor final : public Actor {
     bool has_unclosed_writes = false;
     BacklogReleaser backlog;
   };
+  struct RetainedEntry {
+    StoredLogStart reply;
+    std::string encoded_entry;  // Empty without records.
+  };
   struct SyncedBatch {
     std::uint64_t record_bytes = 0;
     std::uint64_t written_bytes = 0;
@@ -50,6 +54,7 @@ class LogActor final : public Actor {
   bool should_await_watermark(TimePoint now);
   Status open_directory();
   Status write_watermark(const SyncWatermark& request);
+  Status write_retained_entry();
   Status write_batch(TimePoint now);
   [[nodiscard]] TimePoint get_batch_deadline() const;
   void record_disk_status(const Status& status, TimePoint now);
@@ -76,6 +81,7 @@ class LogActor final : public Actor {
   std::vector<PlanRestore> restore_requests_;
   std::vector<FlushLog> flush_requests_;
   std::vector<PlanLogRead> log_reads_;
+  std::optional<RetainedEntry> retained_entry_;
   RecentEntries recent_entries_{8 * kMiB * context_.get_worker_count()};
   RetainLog retention_;
   // The first epoch closed in each term that the watermark does not cover yet.

@@ -13,6 +13,8 @@ LogReadPlanned plan_log_read(PlanLogRead read, const PartitionFileIndex& images)
     }
   } else if (read.request.kind == LogReadKind::kRecentRecords) {
     plan = images.plan_recent_read(read.durable);
+  } else if (read.request.kind == LogReadKind::kRetainedRecords) {
+    plan = images.plan_retained_read(read.request.complete_epoch, read.first_trusted_generation);
   } else if (read.request.kind == LogReadKind::kBaseImage) {
     plan = images.plan_base_read(read.durable, read.restart_epochs);
   }

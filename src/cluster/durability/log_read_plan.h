@@ -51,6 +51,20 @@ struct LogReadCompleted {
   TrailingBytes encoded_reply;
 };
 
+// Control to log actor, which syncs any records of `entry` and answers with StoredLogStart.
+struct StoreRetainedLog {
+  static constexpr MessageType kType = make_durability_type(204);
+  std::uint64_t request_id = 0;
+  LogEntry entry;
+};
+
+struct StoredLogStart {
+  static constexpr MessageType kType = make_durability_type(205);
+  std::uint64_t request_id = 0;
+  PartitionId partition;
+  Lsn lsn = 0;  // See PartitionFileIndex::find_first_readable_lsn.
+};
+
 // Sends `reply` through the control thread.
 void send_log_reply(const ActorContext& context, Endpoint consumer, const ReadLogReply& reply);
 

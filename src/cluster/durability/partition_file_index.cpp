@@ -101,7 +101,12 @@ void PartitionFileIndex::discard_images(Predicate predicate) {
 }
 
 void PartitionFileIndex::add_entry(const LogEntry& entry, EntryLocation location) {
-  Image& image = make_current(entry.image);
+  const bool is_retained = entry.image == kRetainedLogImage;
+  Image& image = is_retained ? find_or_add_retained_log() : make_current(entry.image);
+  if (is_retained && !image.extents.empty() &&
+      image.extents.back().last_lsn + 1 != entry.first_lsn) {
+    image = {.id = entry.image};  // Another copy starts.
+  }
   image.generation = entry.generation;
   image.closed_epoch = std::max(image.closed_epoch, entry.closed_epoch);
 
@@ -234,6 +239,44 @@ Result<RestorePlan> PartitionFileIndex::plan_recent_read(Epoch epoch) const {
   }
   return make_error(ErrorCode::kUnavailable, "the disk has closed epoch {}; expected {}",
                     get_closed_epoch(), epoch);
+}
+
+std::vector<const PartitionFileIndex::Image*> PartitionFileIndex::list_overlapping_logs(
+    std::uint32_t first_generation) const {
+  std::vector<const Image*> chain;
+  for (const Image* next = get_lsn_range().first == 0 ? nullptr : &images_.back();
+       next != nullptr;) {
+    const Lsn first_lsn =
+        chain.emplace_back(std::exchange(next, nullptr))->extents.front().first_lsn;
+    for (const std::vector<Image>* logs : {&images_, &discarded_logs_}) {
+      for (const Image& log : *logs) {
+        if (!log.extents.empty() && log.generation >= first_generation &&
+            log.extents.front().first_lsn < first_lsn && log.extents.back().last_lsn >= first_lsn) {
+          next = &log;
+        }
+      }
+    }
+  }
+  return chain;
+}
+
+Lsn PartitionFileIndex::find_first_readable_lsn() const {
+  const std::vector<const Image*> chain = list_overlapping_logs(0);
+  return chain.empty() ? 0 : chain.back()->extents.front().first_lsn;
+}
+
+Result<RestorePlan> PartitionFileIndex::plan_retained_read(Epoch epoch,
+                                                           std::uint32_t first_generation) const {
+  Result<RestorePlan> plan = plan_recent_read(epoch);
+  for (const Image* log : list_overlapping_logs(first_generation)) {
+    const auto first = std::ranges::lower_bound(log->extents, epoch, {}, &LogExtent::closed_epoch);
+    if (plan.is_ok() && first != log->extents.end() && first->first_lsn <= plan->start.lsn) {
+      plan = RestorePlan{.image = log->id,
+                         .extents = {first, log->extents.end()},
+                         .start = {.lsn = first->first_lsn - 1}};
+    }
+  }
+  return plan;
 }
 
 Result<RestorePlan> PartitionFileIndex::plan_base_read(
@@ -417,6 +460,13 @@ PartitionFileIndex::Image& PartitionFileIndex::make_current(LogHistoryId id) {
   const auto image = find_or_add_image(id);
   std::rotate(image, image + 1, images_.end());
   return images_.back();
+}
+
+PartitionFileIndex::Image& PartitionFileIndex::find_or_add_retained_log() {
+  const auto found = std::ranges::find(discarded_logs_, kRetainedLogImage, &Image::id);
+  return found != discarded_logs_.end()
+             ? *found
+             : discarded_logs_.emplace_back(Image{.id = kRetainedLogImage});
 }
 
 void PartitionFileIndex::discard_lost_checkpoints(const std::vector<Epoch>& restart_epochs) {

@@ -46,7 +46,7 @@ struct SealedLogEnd {
 // obsolete. Performs no I/O.
 class PartitionFileIndex {
  public:
-  // Adds a synced entry, and makes its image the current one.
+  // Adds a synced entry, and makes its image the current one, unless that is kRetainedLogImage.
   void add_entry(const LogEntry& entry, EntryLocation location);
   void add_checkpoint(const CheckpointHeader& checkpoint);
 
@@ -68,6 +68,10 @@ class PartitionFileIndex {
                                                       std::uint32_t first_generation) const;
   // Plans a read of the current image's log from before the close of `epoch`.
   [[nodiscard]] Result<RestorePlan> plan_recent_read(Epoch epoch) const;
+  // Plans a read from before the close of `epoch`, or from as early as possible, among the logs
+  // that find_first_readable_lsn counts.
+  [[nodiscard]] Result<RestorePlan> plan_retained_read(Epoch epoch,
+                                                       std::uint32_t first_generation) const;
   // Plans a read of a checkpoint that restores `durable_epoch`, or of none if the log is complete.
   [[nodiscard]] Result<RestorePlan> plan_base_read(Epoch durable_epoch,
                                                    const std::vector<Epoch>& restart_epochs) const;
@@ -101,6 +105,8 @@ class PartitionFileIndex {
   [[nodiscard]] bool can_restore_lsn(LogHistoryId image, Lsn lsn) const;
   // Returns the first and the last LSN of the current image, or zeros.
   [[nodiscard]] std::pair<Lsn, Lsn> get_lsn_range() const;
+  // Returns the LSN from which the current image and the logs that overlap have every record, or 0.
+  [[nodiscard]] Lsn find_first_readable_lsn() const;
   // Returns the first segment that a restore may read.
   [[nodiscard]] std::optional<std::uint64_t> find_first_replayed_segment() const;
   // Returns true if the current image has records but nothing on which to replay them.
@@ -133,6 +139,10 @@ class PartitionFileIndex {
 
   std::vector<Image>::iterator find_or_add_image(LogHistoryId id);
   Image& make_current(LogHistoryId id);
+  Image& find_or_add_retained_log();
+  // Returns the current image, and then each log that overlaps the previous one and starts earlier.
+  [[nodiscard]] std::vector<const Image*> list_overlapping_logs(
+      std::uint32_t first_generation) const;
   template <typename Predicate>
   void discard_checkpoints(Image& image, Predicate predicate);
   template <typename Predicate>

@@ -17,7 +17,7 @@ bool can_answer_read(const ReadLogRequest& request, Epoch final_epoch,
     return subscriptions.epoch.generation >= request.generation &&
            subscriptions.epoch >= request.complete_epoch && subscriptions.retained_epoch;
   }
-  return request.kind != LogReadKind::kRecords || final_epoch > request.complete_epoch;
+  return !has_records(request.kind) || final_epoch > request.complete_epoch;
 }
 
 }  // namespace
@@ -90,7 +90,7 @@ Status LogReadService::check_request(const ReadLogRequest& request, const View* 
                       request.max_version, view->active_version);
   }
   if (request.partition.value >= view->topology.get_partition_count() ||
-      request.kind > LogReadKind::kRecentRecords || request.reader_index >= kMaxLogReaderCount) {
+      request.kind > LogReadKind::kRetainedRecords || request.reader_index >= kMaxLogReaderCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the partition is {}, the kind {} and the reader index {}; expected one of "
                       "{} partitions and {} readers",

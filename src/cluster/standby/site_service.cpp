@@ -21,7 +21,8 @@ const StandbyDescription* SiteService::find_standby() const {
 }
 
 bool SiteService::handle_message(const Message& message, TimePoint now) {
-  if (log_reads_.handle_message(message, now) || subscriptions_.handle_message(message) ||
+  if (log_reads_.handle_message(message, now) || log_copier_.handle_message(message, now) ||
+      subscriptions_.handle_message(message) ||
       dispatch_message<SiteRequest>(
           message, [&](const SiteRequest& request) { handle_request(message, request, now); }) ||
       dispatch_message<ObserverPing>(
@@ -259,10 +260,12 @@ Readiness SiteService::get_readiness() const {
     return find_standby() != nullptr ? standby_.get_readiness() : Readiness::kNotLive;
   }
   const PeerTable& peers = membership_.get_peers();
-  return check_readiness(
-      *view, {context_.self.node, context_.incarnation}, peers.get_self().report,
-      {.is_serving = is_serving(),
-       .is_arbitrator_reachable = peers.get_fault(kArbitratorId) == Fault::kNone});
+  const Readiness readiness =
+      check_readiness(*view, {context_.self.node, context_.incarnation}, peers.get_self().report,
+                      {.is_serving = is_serving(),
+                       .is_arbitrator_reachable = peers.get_fault(kArbitratorId) == Fault::kNone});
+  return readiness == Readiness::kReady && log_copier_.is_pending() ? Readiness::kIncompleteDisk
+                                                                    : readiness;
 }
 
 TimePoint SiteService::poll(TimePoint now) {
@@ -288,8 +291,11 @@ TimePoint SiteService::poll(TimePoint now) {
 
 TimePoint SiteService::poll_log_reads(TimePoint now) {
   const bool is_source = durability_ != nullptr && membership_.is_serving();
-  return log_reads_.poll(is_source ? &*membership_.get_view() : nullptr, get_durable_epoch(),
-                         get_stable_epoch(), subscriptions_.get_summary(), now);
+  const View* view = is_source ? &*membership_.get_view() : nullptr;
+  const SubscriptionSummary& subscriptions = subscriptions_.get_summary();
+  return std::min(
+      log_reads_.poll(view, get_durable_epoch(), get_stable_epoch(), subscriptions, now),
+      log_copier_.poll(view, subscriptions, now));
 }
 
 void SiteService::fill_status(NodeStatus& status) const {
@@ -297,6 +303,7 @@ void SiteService::fill_status(NodeStatus& status) const {
   if (find_standby() != nullptr) {
     standby_.fill_status(status);
   } else if (status.view) {
+    status.has_complete_disk &= !log_copier_.is_pending();
     status.protected_epoch = primary_.get_protected_epoch();
     status.failover_obstacle = primary_.get_failover_obstacle();
     if (primary_.is_fenced()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/log_reader/log_reader.h"
+#include "cluster/log_reader/retained_log_copier.h"
 #include "cluster/log_reader/subscription_tracker.h"
 #include "cluster/standby/primary_site.h"
 #include "cluster/standby/standby_process.h"
@@ -62,6 +63,7 @@ class SiteService {
   MembershipService& membership_;
   ControlDurability* durability_;
   LogReadService log_reads_{context_};
+  RetainedLogCopier log_copier_{context_};
   SubscriptionTracker subscriptions_{context_};
   PrimarySite primary_{context_, membership_};
   StandbyProcess standby_;

@@ -3,7 +3,6 @@
 A consumer has not read one insert. Each node of the group in turn gets an empty disk, and is
 complete before the next one stops. Control: only one disk is replaced.
 """
-# Known issue: expected to fail.
 
 import signal
 

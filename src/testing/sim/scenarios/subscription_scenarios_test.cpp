@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/durability/log_read_plan.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 #include "testing/sim/site_pair.h"
 #include "testing/sim/stream_consumer.h"
@@ -167,12 +168,41 @@ TEST_P(SubscriptionScenarioTest, OneReplacedDiskLosesNothing) {
   EXPECT_EQ(to_string(consumer_->get_error()), "ok");
 }
 
-TEST_P(SubscriptionScenarioTest, ReplacingEveryDiskOfAGroupFailsTheSubscription) {
+TEST_P(SubscriptionScenarioTest, LogSurvivesTheReplacementOfEveryDisk) {
   start_stalled_consumer();
-  for (const NodeId node : {kA, kB}) {
+  for (const NodeId node : {kA, kB, kA}) {
     restart_with_empty_disk(node);
     wait_until_healthy();
+    run_for(1s);
   }
+  power_cycle_cluster();
+  run_for(1s);
+}
+
+TEST_P(SubscriptionScenarioTest, InterruptedCopyOfTheRetainedLogIsRepeated) {
+  options_.config.durability.disk_io_bytes = 4 * kKiB;
+  start_stalled_consumer();
+  run_for(3s);
+  const int& stored_count = count_deliveries<StoreRetainedLog>(match_receiver(kA));
+  restart_with_empty_disk(kA);
+  wait_until("a part of the log", [&] { return stored_count >= 3; });
+  cut_power({kA});
+  start_nodes({kA});
+  wait_until_healthy();
+  run_for(3s);
+  restart_with_empty_disk(kB);
+  wait_until_healthy();
+}
+
+TEST_P(SubscriptionScenarioTest, LosingEveryDiskBeforeItsLogIsCopiedFailsTheSubscription) {
+  start_stalled_consumer();
+  get_simulation().pause_thread({kB, kFirstCheckpointActor}, kIndefinitely);  // It reads the log.
+  restart_with_empty_disk(kA);
+  run_for(3s);
+  ASSERT_TRUE(is_live(kA));
+  EXPECT_NE(get_gauge(kA, "readiness"), get_gauge(witnesses_.front(), "readiness"));
+  restart_with_empty_disk(kB);
+  wait_until_healthy();
   expected_code_ = ErrorCode::kExpired;
 }
 
