@@ -1,7 +1,8 @@
 """Usage: delay_line.py DEVICE. Creates that TUN device, and returns each packet after a delay.
 
-Each line of the standard input sets the delay in seconds, and its end stops the process. Many
-kernels of containers and virtual machines lack the netem queue discipline.
+Each line of the standard input sets three times in seconds: the delay, and the time for which each
+packet and each byte occupies the line. The end of the input stops the process. Many kernels of
+containers and virtual machines lack the netem queue discipline.
 """
 
 import collections
@@ -20,19 +21,21 @@ STANDARD_INPUT = 0
 
 
 def forward_packets(device: int) -> None:
-    delay_seconds = 0.0
+    delay_seconds = packet_seconds = byte_seconds = idle_time = 0.0
     packets: collections.deque[tuple[float, bytes]] = collections.deque()
     while True:
         timeout = max(0, packets[0][0] - time.monotonic()) if packets else None
         readable, _, _ = select.select([STANDARD_INPUT, device], [], [], timeout)
         if STANDARD_INPUT in readable:
-            if not (lines := os.read(STANDARD_INPUT, 4096).split()):
+            if not (lines := os.read(STANDARD_INPUT, 4096).splitlines()):
                 return
-            delay_seconds = float(lines[-1])
-        due_time = time.monotonic() + delay_seconds
+            delay_seconds, packet_seconds, byte_seconds = map(float, lines[-1].split())
+        idle_time = max(idle_time, time.monotonic())
         with contextlib.suppress(BlockingIOError):
             for _ in range(64):
-                packets.append((due_time, os.read(device, MAX_PACKET_BYTES)))
+                packet = os.read(device, MAX_PACKET_BYTES)
+                idle_time += packet_seconds + byte_seconds * len(packet)
+                packets.append((idle_time + delay_seconds, packet))
         while packets and packets[0][0] <= time.monotonic():
             os.write(device, packets.popleft()[1])
 

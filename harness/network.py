@@ -34,8 +34,12 @@ class Network:
         """Drop a random share of the packets from and to `host`, until heal is called."""
         raise ValueError("dropping packets requires a cluster with partitionable=True")
 
-    def delay_packets(self, host: Host, milliseconds: float) -> None:
-        """Delay each packet that `host` sends, until another call for that host."""
+    def delay_packets(self, host: Host, milliseconds: float, packet_microseconds: float = 0,
+                      byte_nanoseconds: float = 0) -> None:
+        """Delay each packet that `host` sends, until another call for that host.
+
+        Before that delay, the packets pass a queue whose service time has the two given parts.
+        """
         raise ValueError("delaying packets requires a cluster with partitionable=True")
 
     def split(self, *sides: Sequence[Host], rejects: bool = False) -> None:
@@ -87,10 +91,12 @@ class NamespaceNetwork(Network):
         self._set_rules([f"ip {field} {self.get_address(host)} numgen random mod 10000 "
                          f"< {round(100 * percent)} drop" for field in ("saddr", "daddr")])
 
-    def delay_packets(self, host: Host, milliseconds: float) -> None:
+    def delay_packets(self, host: Host, milliseconds: float, packet_microseconds: float = 0,
+                      byte_nanoseconds: float = 0) -> None:
         if host not in self._delay_lines:
             self._delay_lines[host] = self._start_delay_line(host)
-        print(milliseconds / 1000, file=self._delay_lines[host].stdin, flush=True)
+        print(milliseconds / 1e3, packet_microseconds / 1e6, byte_nanoseconds / 1e9,
+              file=self._delay_lines[host].stdin, flush=True)
 
     def close(self) -> None:
         for delay_line in self._delay_lines.values():
