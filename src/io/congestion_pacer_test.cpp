@@ -18,6 +18,7 @@ class CongestionPacerTest : public testing::Test {
   double run_load(Duration duration, double demand, Duration link_delay) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
       pacer_.add_paced_flushes(static_cast<std::int64_t>(compute_write_rate(demand) / 10));
+      pacer_.add_worker_time(busy_percent_ * 1ms, 100ms);
       pacer_.adjust_interval(link_delay, now_);
     }
     return pacer_.get_interval() / 1.0ms;
@@ -26,6 +27,7 @@ class CongestionPacerTest : public testing::Test {
   NetworkSettings settings_{.congested_flush_rate = 4000};
   CongestionPacer pacer_{settings_};
   TimePoint now_{1h};
+  int busy_percent_ = 90;
 };
 
 TEST_F(CongestionPacerTest, QueueAtTheHostLimitsTheWriteRate) {
@@ -33,6 +35,18 @@ TEST_F(CongestionPacerTest, QueueAtTheHostLimitsTheWriteRate) {
   EXPECT_NEAR(run_load(2s, 20'000, 6ms), 16, 1);
   EXPECT_NEAR(run_load(3s, 20'000, 1500us), 16, 1);
   EXPECT_EQ(run_load(2s, 2000, 6ms), 0);
+}
+
+TEST_F(CongestionPacerTest, BudgetFollowsTheUtilizationOfTheWorkers) {
+  run_load(2s, 100, 1200us);
+  for (const auto& [busy_percent, expected_rate, expected_reply_factor] :
+       {std::tuple(20, 16'000, 0.5), {90, 4000, 1.5}, {60, 10'000, 1.0}, {40, 16'000, 0.5}}) {
+    busy_percent_ = busy_percent;
+    run_load(4s, 50'000, 6ms);
+    EXPECT_NEAR(compute_write_rate(50'000), expected_rate, 200);
+    EXPECT_NEAR(1.0 * pacer_.get_reply_interval() / pacer_.get_interval(), expected_reply_factor,
+                0.01);
+  }
 }
 
 TEST_F(CongestionPacerTest, PacingEndsWithTheQueue) {

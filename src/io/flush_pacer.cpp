@@ -28,6 +28,9 @@ void FlushPacer::record_iteration(TimePoint start_time, TimePoint end_time) {
     adjust_interval(period);
     if (congestion_ != nullptr) {
       congestion_->add_paced_flushes(flush_count_);
+      if (busy_time_ > 0ns) {  // Only a worker reports the duration of its iterations.
+        congestion_->add_worker_time(busy_time_, period);
+      }
     }
     period_start_ = end_time;
     longest_peer_interval_ = 0ns;

@@ -32,6 +32,10 @@ class FlushPacer {
   [[nodiscard]] Duration get_congestion_interval() const {
     return congestion_ != nullptr ? congestion_->get_interval() : 0ns;
   }
+  // Returns CongestionPacer::get_reply_interval, or zero unless the congestion sets the interval.
+  [[nodiscard]] Duration get_reply_interval() const {
+    return get_congestion_interval() > interval_ ? congestion_->get_reply_interval() : 0ns;
+  }
   // Includes the intervals of the peers that were recently written to.
   [[nodiscard]] Duration get_longest_interval() const {
     return std::max(longest_interval_, get_congestion_interval());

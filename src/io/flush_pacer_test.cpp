@@ -90,6 +90,30 @@ TEST_F(PacedLinkTest, PacedFramesWaitForAnImmediateFrameOrAFullBatch) {
   EXPECT_TRUE(run_until([&] { return server.texts.size() == 3; }));
 }
 
+TEST_F(PacedLinkTest, CongestedNodeAnswersEachPacketOfAClientOnce) {
+  config.network.max_flush_interval = 1h;
+  CongestionPacer pacer(config.network);
+  for (int index = 0; index < 50; ++index) {
+    pacer.add_paced_flushes(1'000'000);
+    pacer.adjust_interval(index == 0 ? 1ms : 1h, TimePoint(index * 100ms));
+  }
+  ASSERT_EQ(pacer.get_interval(), 1h);
+  const Endpoint worker = get_worker_endpoint(kFirst.node, 0);
+  TestProcess& server = start_worker(worker.node, pacer);
+  TestProcess& client = start_client();
+  client.loop->set_address(worker.node, "127.0.0.1",
+                           get_address(kFirst).get_port() - worker.actor_index);
+  const Endpoint endpoint = deliver_message(client, worker, server);
+
+  server.send_text(endpoint, "first", Urgency::kPaced);
+  ASSERT_TRUE(run_until([&] { return client.texts.size() == 1; }));
+  server.send_text(endpoint, "second", Urgency::kPaced);
+  EXPECT_FALSE(run_until([&] { return client.texts.size() == 2; }, 100ms));
+  deliver_message(client, worker, server);
+  ASSERT_TRUE(run_until([&] { return client.texts.size() == 2; }));
+  server.loop.reset();  // It refers to `pacer`.
+}
+
 TEST_F(PacedLinkTest, MaxFlushIntervalBoundsTheAnnouncedInterval) {
   TestProcess& server = start_node(kFirst);
   start_paced_client(server, 1h).send_text(kFirst, "paced", Urgency::kPaced);

@@ -15,6 +15,8 @@ constexpr std::size_t kFullBatchSize = 48 * kKiB;
 // replica would otherwise get a packet for each one that arrives on any other link.
 constexpr int kUrgentIntervalDivisor = 8;
 constexpr Duration kMaxUrgentInterval = 2ms;
+// A multiplexer waits this long for all workers to answer the reads of one packet.
+constexpr Duration kSharedReplyDelay = 300us;
 // A deferred frame for another thread starts a new batch instead of reallocating one of this size.
 constexpr std::size_t kMaxExtendedBatchSize = 4 * kKiB;
 
@@ -255,6 +257,9 @@ void LinkTable::handle_event(Link& link, std::uint32_t events) {
       return;
     }
     link.has_recent_input = true;
+    if (link.endpoint.is_client() && !frames->empty()) {
+      schedule_reply(link);
+    }
     deliver_frames(link, *frames);
   }
   if ((events & EPOLLOUT) != 0 && !link.is_closed) {
@@ -300,6 +305,18 @@ bool LinkTable::accept_pacing_request(Link& link, const Frame& frame) const {
              });
 }
 
+// The requests have already waited for the client's interval, which also limits these packets.
+void LinkTable::schedule_reply(Link& link) {
+  if (link.reply_time || pacer_.get_reply_interval() == 0ns) {
+    return;
+  }
+  link.reply_time =
+      context_.now + (is_multiplexer_actor(context_.self.actor_index) ? kSharedReplyDelay : 0ns);
+  if (std::exchange(link.has_deferred_frames, false)) {
+    defer_flush(link, *link.reply_time);
+  }
+}
+
 void LinkTable::schedule_flush(Link& link) {
   if (!link.has_immediate_frames) {
     link.has_immediate_frames = true;
@@ -321,6 +338,11 @@ void LinkTable::defer_flush(Link& link, TimePoint deadline) {
 }
 
 TimePoint LinkTable::get_paced_flush_time(const Link& link) const {
+  if (link.endpoint.is_client()) {
+    if (const Duration interval = pacer_.get_reply_interval(); interval > 0ns) {
+      return link.reply_time.value_or(link.last_flush_time + interval);
+    }
+  }
   return link.last_flush_time + std::max(link.announced_flush_interval, link.peer_flush_interval);
 }
 
@@ -373,6 +395,7 @@ Status LinkTable::start_flush(Link& link) {
   link.has_immediate_frames = false;
   link.has_urgent_frames = false;
   link.has_deferred_frames = false;
+  link.reply_time.reset();
   const std::size_t limit = context_.settings.peer_send_buffer_bytes;
   if (link.mailbox == nullptr && count_queued_bytes(link) > limit) {
     return make_error(ErrorCode::kOverloaded, "peer_send_buffer_bytes ({}) is exceeded", limit);

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "io/batch_buffer_pool.h"
@@ -30,6 +31,8 @@ struct Link {
   TimePoint deferred_deadline;
   TimePoint deferred_release_time;  // From then on, another link's deadline flushes this one too.
   TimePoint last_flush_time;
+  // Set by the first packet of a paced client since then: when the answers to it are ready.
+  std::optional<TimePoint> reply_time;
   Duration announced_flush_interval{};
   Duration peer_flush_interval{};
   std::size_t accounted_bytes = 0;  // A client's share of total_client_buffer_bytes.
@@ -88,6 +91,7 @@ class LinkTable final : private Connector::Observer {
   Link& create_link(Endpoint endpoint);
   void fail_link(Link& link, const Status& status);
   void deliver_frames(Link& link, ByteView frames);
+  void schedule_reply(Link& link);
   void schedule_flush(Link& link);
   void defer_flush(Link& link, TimePoint deadline);
   [[nodiscard]] TimePoint get_paced_flush_time(const Link& link) const;

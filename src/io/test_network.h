@@ -92,6 +92,17 @@ class NetworkTest : public testing::Test, protected TestCredentials {
     return process;
   }
 
+  // Starts the first worker of `node` on the node's own port. `pacer` must outlive it.
+  TestProcess& start_worker(NodeId node, CongestionPacer& pacer) {
+    return add_process(
+        *EpollEventLoop::create({.actor_index = kFirstWorkerActor,
+                                 .settings = config.network,
+                                 .authenticator = create_authenticator(node),
+                                 .mailboxes = {{kFirstWorkerActor, *Mailbox::create()}},
+                                 .listener = *open_listener(get_address({node})),
+                                 .congestion_pacer = &pacer}));
+  }
+
   TestProcess& start_client(const ClientCredentials& credentials) {
     return add_process(*create_client_event_loop(credentials, config.network));
   }

@@ -57,7 +57,8 @@ struct NetworkSettings {
     visit("min_flush_rate", min_flush_rate,
           "Writes per second below which a worker paces no further");
     visit("congested_flush_rate", congested_flush_rate,
-          "Paced writes per second of a node whose packets queue at its host; 0 sets no limit",
+          "Paced writes per second of a busy node whose packets queue at its host; an idle one "
+          "makes four times as many; 0 sets no limit",
           ZeroAllowed::kYes);
     visit("busy_poll_duration", busy_poll_duration,
           "Longest time for which a busy worker polls for input; 0 disables polling",
