@@ -8,6 +8,9 @@ constexpr Duration kReplicaTimeout = 1ms;
 constexpr Duration kPauseAfterTimeout = 1s;
 // With fewer groups, the primary probes them while it replicates, which takes no longer.
 constexpr std::size_t kMinGroupCount = 4;
+// A slow last replica delays the confirmation, while the guard can ask its witnesses. But the guard
+// takes two more intervals on paced links, so there one group in this many may have one replica.
+constexpr std::size_t kGroupsPerLastReplica = 4;
 // The ReadConfirmer ignores confirmations with this index.
 constexpr std::uint32_t kNoBackupIndex = UINT32_MAX;
 
@@ -24,14 +27,14 @@ void GroupConfirmer::handle_view_change() {
   }
   groups_.assign(can_confirm ? view.groups.size() : 0, {});
   group_count_ = 0;
-  are_groups_redundant_ = true;
+  last_replica_count_ = 0;
   for (std::size_t index = 0; index < groups_.size(); ++index) {
     const GroupView& group = view.groups[index];
     if (!must_be_live(group)) {
       continue;
     }
     ++group_count_;
-    are_groups_redundant_ &= group.live.size() > 1;
+    last_replica_count_ += group.live.size() > 1 ? 0 : 1;
     groups_[index].term = group.term;
     for (const auto& [node, incarnation] : group.live) {
       std::vector<WorkerLink*>& links = groups_[index].replicas.emplace_back();
@@ -50,13 +53,21 @@ void GroupConfirmer::start_batch(std::uint64_t batch_number, std::size_t call_co
   batch_number_ = batch_number;
   if (call_count > 0) {
     mean_call_count_ += (static_cast<double>(call_count) - mean_call_count_) / 16;
+    const Duration interval = context_.now - std::exchange(last_batch_time_, context_.now);
+    mean_batch_interval_ += (std::clamp<Duration>(interval, 1us, 1s) - mean_batch_interval_) / 16;
   }
+  // The batches of one pacing interval share their packets.
+  const Duration pacing_delay = context_.transport.get_pacing_delay();
+  const double packet_call_count =
+      mean_call_count_ * std::max(1.0, 1.0 * pacing_delay / mean_batch_interval_);
   const double threshold = context_.options.confirming_calls_per_group;
   const bool is_worthwhile =
       threshold == 0 || (group_count_ >= kMinGroupCount &&
-                         mean_call_count_ >= threshold * static_cast<double>(group_count_));
-  issues_tickets_ =
-      is_worthwhile && group_count_ > 1 && are_groups_redundant_ && context_.now >= resume_time_;
+                         packet_call_count >= threshold * static_cast<double>(group_count_));
+  const std::size_t max_last_replica_count =
+      pacing_delay > 0ns ? group_count_ / kGroupsPerLastReplica : 0;
+  issues_tickets_ = is_worthwhile && group_count_ > 1 &&
+                    last_replica_count_ <= max_last_replica_count && context_.now >= resume_time_;
 }
 
 std::optional<ReadTicket> GroupConfirmer::issue_ticket() {

@@ -60,15 +60,18 @@ class GroupConfirmer final : public ReplyGate {
   Dispatcher& dispatcher_;
   std::vector<Group> groups_;  // Indexed by GroupId. Empty while a group cannot confirm its term.
   std::uint32_t generation_ = 0;
-  std::size_t group_count_ = 0;        // Of those that must answer.
-  bool are_groups_redundant_ = false;  // No single slow node can delay the confirmation.
+  std::size_t group_count_ = 0;         // Of those that must answer.
+  std::size_t last_replica_count_ = 0;  // Of those groups, the ones with one live replica.
 
   std::uint64_t batch_number_ = 0;
   std::uint64_t first_confirmable_batch_ = 0;
   std::uint64_t confirmed_batch_ = 0;  // By all groups.
   std::uint64_t last_ticket_batch_ = 0;
   std::uint64_t fully_probed_batch_ = 0;  // The last one for which all replicas were asked.
+  // These two are exponentially weighted over the batches that have calls.
   double mean_call_count_ = 0;
+  Duration mean_batch_interval_{1ms};
+  TimePoint last_batch_time_;
   bool issues_tickets_ = false;
   TimePoint resume_time_;  // No ticket is issued before it.
   std::map<std::uint64_t, HeldReplies> held_replies_;

@@ -4,8 +4,8 @@ namespace tessdb {
 namespace {
 
 // After this time without its receipt, a commit asks for a round. It follows the leader's delay
-// only up to the maximum, or to the duration of a round on a slower network. Otherwise all groups
-// would wait for a slow leader.
+// only up to the maximum, or to the duration of a round on a slower or congested network. Otherwise
+// all groups would wait for a slow leader.
 constexpr Duration kMinReceiptTimeout = 1ms;
 constexpr Duration kMaxReceiptTimeout = 2ms;
 // Between two requests to the reference peer. They share the packets of the replication.
@@ -212,7 +212,8 @@ TimePoint WriteGuard::get_receipt_deadline(TimePoint now) const {
     }
   }
   return leader->receipt_timer.get_fixed_deadline(
-      std::clamp(3 * leader->receipt_timer.get_mean(), kMinReceiptTimeout, max_timeout));
+      std::clamp(3 * leader->receipt_timer.get_mean(), kMinReceiptTimeout,
+                 max_timeout + context_.transport.get_congestion_interval()));
 }
 
 TimePoint WriteGuard::get_fallback_time() const {
