@@ -4,7 +4,94 @@
 
 On 24 machines with a bare round trip of 2 ms, release 0.5.0 needed 8 round trips for a read, 14 for a write and about 30 for a `charging` transaction, while its workers were mostly idle.
 
-The question that one machine cannot answer: how much of that is the [pacing](congestion_pacing.md), and how does the round trip of such hosts depend on their packet rate? The cost of a packet
-is in their virtual network, and the number of links needs all 24 nodes and 8 generator machines. The data may be small.
+Three questions needed those machines, because the cost of a packet is in their virtual network, and the number of links needs all 24 nodes and 8 generator machines:
 
-The second question for them: which stage of a handoff takes the time that the pacing does not explain, and do the bytes or the workers limit `charging`?
+1. How much of the time is the [pacing](congestion_pacing.md), and how does the round trip depend on the packet rate?
+2. Which stage of a handoff takes the rest, and do the bytes or the workers limit `charging`?
+3. Which pacing of replies and of the guard's requests is best, at an equal budget?
+
+## Method
+
+24 data machines of 6 cores with two workers and TLS, and 8 generator machines of 4 cores with two threads and batches of 1 ms. 2.4 million subscribers, 250,000 tx/s, a build with `-O2`.
+Each question had another set of machines, so only the rows of one table compare. **Each row is one run of 3 or 4 s,** and equal runs differ by about 15%, or by far more if a node is suspended.
+Times are medians in ms. The *bare round trip* is a TCP echo from the generators' machines during the run, so it includes the queue that the load causes there.
+
+[A patch](patches/round_trips_experiments.patch) has the switches, which a running cluster reads from a file, and the counters. T is the congestion interval.
+
+## Where the time went
+
+The second set of machines, with the pacing of 0.5.0, which chose T = 9.4 ms. The bare round trip was 2.0 ms.
+
+| Stage | Read | Write in one partition | `charging`, `update_session` |
+|---|---|---|---|
+| The generator's batch | 0.3 | 0.3 | 0.3 |
+| The client's pacer; calculated | 6.2: the later of two links | 4.7 | 4.7 |
+| To the node and back | 2.0 | 2.0 | 2.0 |
+| In the server | Under 0.1 | 6.8, of which the backup takes 3.1, and the leader's receipt the rest | 24.6: four hops of 2.0, two pacers of 5.0, and two waits for the replication window |
+| The reply's pacer; mean | 5.4 | 5.4 | 4.4 |
+| Not measured: the later of two replies, multiplexers, wake-ups | 2.4 | 2.2 | 1.0 |
+| **Total** | **16.4** | **21.4** | **37.0** |
+
+Lock waits hit under 0.1% of the transactions. On one machine with delayed links and no pacing (`benchmarks/round_trips.py`), `update_session` takes 3.4 round trips and `get_balance` 3.9,
+including a quarter for the batch. So the protocol has the hops that it should have.
+
+## The pacing is needed
+
+`telco` on the first set. Without load, the bare round trip was 1.7 ms.
+
+| T | Socket writes/s of a node | Bare round trip | Read | Write |
+|---|---|---|---|---|
+| 0 | 22,500 | 8.0 | 11.9 | 18.1 |
+| 2 | 13,500 | 3.9 | 9.2 | 14.8 |
+| 4 | 8,800 | 2.4 | 9.5 | 13.7 |
+| 4.8, chosen by 0.5.0 | 9,800 | 2.5 | 11.2 | 17.2 |
+
+The generators' machines run out of packets first: each has 48 links. The best T is about 4 ms, and 0.5.0 chose 5 to 10.
+
+## Changes, each alone
+
+| Change | Set | Before | After | Verdict |
+|---|---|---|---|---|
+| **The replication window no longer holds back a batch** | 2; 3 | `update_session` 33.5; 37.9, 39.8 | 24.8; 26.4, 43.8 (three views a second) | Chosen. Four batches left within 1 ms, and the next ones waited for a round trip. Writes of `telco`: 14.1 to 13.5 |
+| **T of 4 instead of 9.4** (with the next row) | 2 | Read 16.4, write 21.4 | 9.6, 14.1 | Chosen as a budget that follows the workers' utilization. 48 machines need 2,000 writes a second under overload, and idle workers afford 8,000 |
+| Replies from a token bucket of 1.6 packets for each T | 1 | 9.2, 14.0 | 7.3, 11.7 | The next row does as well without a bucket |
+| **A reply packet 0.3 ms after each request packet, and else after 0.6 T** | 3 | 11.5, 18.4; 9.9, 17.4 | 9.2, 21.1 (a suspended node); 8.4, 14.9 | Chosen, with 0.5 T. The replies count toward the budget, so T rose from 2 to 3 |
+| The same, and else after 1.3 T | 3 | The same | 11.5, 19.5; 9.8, 17.1 | Chosen for busy workers, with 1.5 T: it costs no further packet |
+| Replies without any pacing | 1 | 7.3, 11.7 | 7.5, 11.7 | 40% more packets for nothing |
+| A client writes to all links at the same moment | 1; 3 | 9.5, 13.7; 8.9, 15.8 | 9.2, 14.0; 8.9, 15.3 | No gain. Its own burst queues for as long as it saves |
+| A node does so | 1 | `update_session` 34.7 | 38.9 | No gain |
+| The guard's requests wait for the link's paced packet | 3 | Write 17.1 | 15.7 | Within the noise, and the leader made as many writes |
+| The guard's requests every 2 ms instead of 4 | 2 | Receipt 4.3, write 13.5 | 9.2, 19.2 | The leader runs out of packets |
+| Workers always poll | 1 | 7.3, 11.7 | 7.5, 11.6 | No gain |
+
+Three further changes follow from the counters, and were measured only together with the others:
+
+- While one node was suspended, no client confirmed the groups, and **all** writes took 21 to 23 ms instead of 15. Clients on paced links now also confirm a few last replicas.
+- A client counted its calls for each batch, although several batches share a packet. At 60,000 tx/s it therefore left the confirmation to the collectors, which ran 1,450 rounds a second.
+- Half of the leader's receipts counted as late, and started rounds that could not arrive sooner. That timeout now includes T.
+
+## What limits the rate of `charging`
+
+A node receives 3.6 KB for each transaction: 260 bytes of request, 1,100 of handoff, decision and votes, and 2,200 of replication, of which half are relayed copies of those messages.
+The tunnels carry about 95 MB/s, so 24 nodes cannot pass 650,000 tx/s.
+
+| 1,000,000 tx/s offered | Completed | MB/s of a node | Workers busy |
+|---|---|---|---|
+| Unchanged | 643,000 | 97 | 76% |
+| Close records repeat the undelivered decisions 32 times less often | 583,000 | 91 | 75% |
+| The same, and LZ4 on all links between nodes | 682,000 | 56 | 78% |
+
+With half of the bytes, the workers of the slowest hosts are the limit at once. Neither change was kept: the first lengthens the copy for a seal, and compression before encryption
+lets the size of a packet reveal its contents.
+
+## Not built
+
+| Design | Calculation |
+|---|---|
+| Routing in two levels: a node writes only to its own rack, and the replica link carries the rest | It halves T on those links, which saves T/4, or 1.5 ms. It adds a hop of 2 ms to half of the messages |
+| A handoff that does not wait for the home's backup | It saves one of six hops, but a decider could commit a prepare that a failover has lost |
+
+## Wrong guesses
+
+- The pacing was not the whole cause. With T = 2 ms, `charging` was no faster than with 8, because the replication window and the queues at the hosts took over.
+- A budget of 8,000 alone gave `telco` a T of 2 ms, and overloaded the generators' machines.
