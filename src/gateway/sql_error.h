@@ -125,6 +125,13 @@ class SqlError : public std::runtime_error {
   bool may_be_unsupported = false;
 };
 
+// A part of a statement needs rows that the same statement has written, or must not see them.
+class RowVisibilityError : public SqlError {
+ public:
+  explicit RowVisibilityError(std::string_view feature)
+      : SqlError(sqlstate::kFeatureNotSupported, "{} is not supported", feature) {}
+};
+
 // A conflict that concerns only the running statement, which can therefore start again.
 class StatementConflict : public SqlError {
  public:

@@ -230,3 +230,28 @@ def test_check_of_a_foreign_key_to_a_unique_key_delays_no_update(connection, con
     with pytest.raises(psycopg.Error):
         writer.execute("DELETE FROM account WHERE id = 2")
     connection.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize("write, is_locked", [
+    ("UPDATE account SET balance = balance + 1 WHERE id = 2", True),
+    ("UPDATE account SET balance = 0 WHERE id > 1", True),
+    ("INSERT INTO account (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET balance = 0", True),
+    ("SAVEPOINT s; UPDATE account SET balance = 0 WHERE id = 2; ROLLBACK TO s", False)])
+def test_locking_clauses_see_an_uncommitted_write(connection, connect, write, is_locked):
+    consumer = connect()
+    query = "SELECT id FROM account ORDER BY id FOR UPDATE"
+    connection.execute(f"BEGIN; {write}")
+    assert consumer.execute(f"{query} SKIP LOCKED").fetchall() == [(1,), (2,)][:2 - is_locked]
+    assert execute_statement(consumer, f"{query} NOWAIT")["sqlstate"] == (
+        b"55P03" if is_locked else None)
+    assert len(connection.execute(f"{query} NOWAIT").fetchall()) == 2
+    connection.execute("COMMIT")
+    assert len(consumer.execute(f"{query} NOWAIT").fetchall()) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="KB16: only its gateway knows a write that takes no lock")
+def test_locking_clause_sees_a_write_of_another_gateway(connection, second_gateway):
+    connection.execute("BEGIN; UPDATE account SET balance = 0 WHERE id = 2")
+    with open_connection(second_gateway) as consumer:
+        rows = consumer.execute("SELECT id FROM account FOR UPDATE SKIP LOCKED").fetchall()
+    assert rows == [(1,)]

@@ -91,7 +91,7 @@ SqlTransaction::~SqlTransaction() {
 }
 
 void SqlTransaction::throw_repeated_access() {
-  throw_unsupported(
+  throw RowVisibilityError(
       "access to rows that a WITH query or another part of the same statement may have written");
 }
 
@@ -154,6 +154,7 @@ void SqlTransaction::record_results(const Evaluation& evaluation, Mode mode, Res
     if (selection[index].is_new()) {
       if (mode == Mode::kDryRun) {
         steps_.record_result(*selection[index].step, result[index]);
+        mark_written_row(*selection[index].step);
       }
       visit(result[index]);
     }
@@ -169,7 +170,9 @@ TransactionResult SqlTransaction::execute_request(Request request, Mode mode) {
 }
 
 void SqlTransaction::add_executed_step(Step step, const OperationResult& result) {
-  steps_.record_result(steps_.add_step(std::move(step)), result);
+  Step& added = steps_.add_step(std::move(step));
+  steps_.record_result(added, result);
+  mark_written_row(added);
 }
 
 bool SqlTransaction::needs_leases(std::span<const SqlTablePointer> tables) {
@@ -247,7 +250,7 @@ bool SqlTransaction::lock_rows(const SqlTable& table, std::vector<ConflictKey> k
 bool SqlTransaction::try_lock_row(const SqlTablePointer& table, ConflictKey lock_key,
                                   PrimaryKey key) {
   share_table_lock(*table);
-  if (!row_locks_.try_acquire_lock(lock_key)) {
+  if (is_written_by_other_session(lock_key) || !row_locks_.try_acquire_lock(lock_key)) {
     return false;
   }
   if (leases_ == nullptr || ++tried_lease_count_ > kMaxTriedLeaseCount) {

@@ -316,6 +316,9 @@ class SqlTransaction {
   // Both return true if a lock is new.
   bool take_write_locks(std::span<Step> steps);
   bool take_gateway_lock(const Step& step);
+  // A write without a lock delays nobody, but NOWAIT and SKIP LOCKED must see it.
+  void mark_written_row(const Step& step);
+  [[nodiscard]] bool is_written_by_other_session(ConflictKey lock_key) const;
 
   // step_rollback.cpp
   // Replaces the steps from `first_index` on by the reads that explain `failure`, and throws it.
@@ -378,6 +381,8 @@ class SqlTransaction {
   std::optional<Epoch> commit_epoch_;
   std::size_t client_statement_index_ = 0;  // Of its first step.
   std::set<ConflictKey> write_lock_keys_;
+  std::set<ConflictKey> marked_keys_;
+  RowLockSet write_marks_{cluster_.row_locks, RowLockTable::Mode::kCommit, task_};  // Of those.
   bool has_client_statement_conflict_ = false;
   bool locks_writes_ = false;
   bool requires_explicit_locks_ = false;

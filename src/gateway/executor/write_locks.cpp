@@ -9,6 +9,8 @@ namespace {
 // Each lock takes a request, and a longer transaction is likely to outlast its locks.
 constexpr std::size_t kMaxLockingStepCount = 128;
 constexpr std::size_t kMaxLockingBatchSize = 32;
+// The mark of a row is a shared lock whose key nobody takes exclusively.
+constexpr std::uint64_t kWriteMarkMask = 0x6A09'E667'F3BC'C908;
 
 bool is_lockable_write(const Step& step) {
   return step.is_write() && step.is_observation && step.lock_key != 0;
@@ -72,6 +74,28 @@ bool SqlTransaction::take_gateway_lock(const Step& step) {
   }
   share_table_lock(*step.table);
   return row_locks_.acquire_locks({step.lock_key});
+}
+
+void SqlTransaction::mark_written_row(const Step& step) {
+  const Operation& operation = step.operation->operation;
+  if (!locks_writes_ || !step.is_write() || step.row_count == 0 ||
+      operation.kind == OperationKind::kInsert || operation.key.kind != KeyKind::kPrimary ||
+      !marked_keys_.insert(step.lock_key).second) {
+    return;
+  }
+  write_marks_.acquire_locks({step.lock_key ^ kWriteMarkMask});
+  if (can_outlive_error_) {
+    add_undo_action([this, key = step.lock_key] {
+      marked_keys_.erase(key);
+      write_marks_.forget_lock(key ^ kWriteMarkMask);
+    });
+  }
+}
+
+// PostgreSQL would have made that session wait, if this one had the row first.
+bool SqlTransaction::is_written_by_other_session(ConflictKey lock_key) const {
+  return cluster_.row_locks.is_shared(lock_key ^ kWriteMarkMask) &&
+         !marked_keys_.contains(lock_key) && !row_locks_.is_last_owner(lock_key);
 }
 
 bool SqlTransaction::lock_selected_rows(const Step& step) {

@@ -293,4 +293,9 @@ bool RowLockSet::try_acquire_lock(std::uint64_t key) {
 
 void RowLockSet::release_lock(std::uint64_t key) { table_.release_lock(key, mode_, task_); }
 
+void RowLockSet::forget_lock(std::uint64_t key) {
+  keys_.erase(std::prev(std::find(keys_.rbegin(), keys_.rend(), key).base()));
+  release_lock(key);
+}
+
 }  // namespace tessdb::gateway

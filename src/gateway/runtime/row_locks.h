@@ -57,6 +57,10 @@ class RowLockTable {
   void release_lock(std::uint64_t key, Mode mode, const SessionTask& task);
   // Returns true if `task` owns the lock, or has lost it but nobody has taken it.
   bool is_last_owner(std::uint64_t key, const SessionTask& task);
+  // Returns true if a session holds the lock in Mode::kCommit.
+  bool is_shared(std::uint64_t key) {
+    return !list_conflicting_holders({key, Mode::kExclusive}).empty();
+  }
 
  private:
   struct Lock {
@@ -109,6 +113,8 @@ class RowLockSet {
   // Returns false if another session holds the lock. Precondition: the mode is kExclusive.
   bool try_acquire_lock(std::uint64_t key);
   void release_lock(std::uint64_t key);
+  // Likewise in either mode. It searches from the last lock on. Precondition: the set has `key`.
+  void forget_lock(std::uint64_t key);
   [[nodiscard]] bool is_last_owner(std::uint64_t key) const {
     return table_.is_last_owner(key, task_);
   }

@@ -3,7 +3,6 @@
 A worker claims job 1 with an UPDATE in a block. Another worker gets that job too, with both
 clauses. Control: the first worker locks the row with FOR UPDATE before its UPDATE.
 """
-# Known issue: expected to fail.
 
 from reproductions.common import run_reproduction, start_cluster
 from reproductions.transactions.support import Gateway
