@@ -8,3 +8,7 @@
 - **Twin, fixed:** `DISCARD ALL`, which session pooling sends between clients, kept the epoch. It costs nothing.
 - **Tests:** `test_pooled_client_gets_the_epoch_of_its_own_write` fails without the fix.
   `test_next_client_of_a_pooled_session_has_no_epoch` fails without the fix of the twin.
+- **Open, without a fix:** a pool that restores no parameter. The gateway then receives the same bytes from two pooled clients as from one
+  direct client, for which the manual promises the epoch. So it must either answer both or refuse both.
+- **Rejected:** returning the last epoch of all sessions of the user, which is never too early. After a recovery it would report a lost
+  commit as durable, or a durable one as lost.

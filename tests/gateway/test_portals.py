@@ -146,10 +146,35 @@ def test_rows_of_a_query_with_a_function_are_those_at_the_bind(compare, compare_
                     "DELETE FROM t", fetch_rows(1), fetch_rows(), "COMMIT")
 
 
-@pytest.mark.xfail(strict=True, reason="the executor cannot suspend a query")
-@pytest.mark.parametrize("batches", [[fetch_rows(1)], ["INSERT INTO t VALUES (5)", fetch_rows()]],
-                         ids=["unfetched_rows", "rows_at_the_bind"])
-def test_named_portal_calls_a_writing_function_as_it_is_fetched(compare, compare_replies, batches):
+@pytest.mark.parametrize("query", [
+    "SELECT remove_id(id) FROM t ORDER BY id",
+    "SELECT id, remove_id(id + 1) + id, (SELECT count(*) FROM t) FROM t ORDER BY -id LIMIT 3"])
+@pytest.mark.parametrize("batches", [
+    [fetch_rows(1)], ["INSERT INTO t VALUES (5)", fetch_rows()],
+    [fetch_rows(1), READ_ROWS, fetch_rows(2), READ_ROWS, fetch_rows(1), fetch_rows(1)],
+    [fetch_rows(1), "SAVEPOINT s", fetch_rows(1), "ROLLBACK TO s", fetch_rows()]],
+    ids=["unfetched_rows", "rows_at_the_bind", "parts", "savepoint"])
+def test_named_portal_calls_a_writing_function_as_it_is_fetched(compare, compare_replies, query,
+                                                                batches):
     define_functions(compare)
-    compare_replies("BEGIN", open_portal("SELECT remove_id(id) FROM t ORDER BY id"), *batches,
-                    "COMMIT", READ_ROWS)
+    compare_replies("BEGIN", open_portal(query), *batches, "COMMIT", READ_ROWS)
+
+
+@pytest.mark.parametrize("clause", ["", "FOR UPDATE"])
+@pytest.mark.parametrize("prefix, separator", [(["BEGIN"], SYNC), ([], FLUSH)])
+def test_unnamed_portal_with_a_writing_function_continues(compare, compare_replies, clause, prefix,
+                                                          separator):
+    define_functions(compare)
+    query = [make_parse(f"SELECT remove_id(id - 1) FROM t ORDER BY id {clause}"), make_bind()]
+    first_part = [*query, make_execute("", 1), separator]
+    batches = ([first_part, fetch_rows(2, "")] if separator == SYNC
+               else [[*first_part, *fetch_rows(2, "")]])
+    compare_replies(*prefix, *batches, "COMMIT", READ_ROWS)
+
+
+@pytest.mark.xfail(strict=True, reason="USE19: only the calls of the select list can wait")
+def test_named_portal_evaluates_its_condition_as_it_is_fetched(compare, compare_replies):
+    define_functions(compare)
+    compare_replies("BEGIN", open_portal("SELECT n FROM generate_series(1, 4) n "
+                                         "WHERE remove_id(n) > 0"),
+                    fetch_rows(1), "COMMIT", READ_ROWS)

@@ -76,6 +76,24 @@ def test_calls_match_postgres(routines, statements):
     routines.compare_calls(*statements)
 
 
+def test_write_shows_its_rows_to_volatile_calls_and_hides_them_from_reads(routines):
+    routines.define(SCHEMA + """
+CREATE FUNCTION get_max_due(int) RETURNS int STABLE LANGUAGE sql
+AS 'SELECT max(due) FROM wallet WHERE kind = $1';
+CREATE FUNCTION report(x int) RETURNS int LANGUAGE plpgsql AS $$
+BEGIN RAISE NOTICE 'called'; RETURN x; END $$;
+CREATE FUNCTION raise_dues() RETURNS void LANGUAGE sql AS
+'UPDATE wallet SET due = get_due(id) + get_max_due(kind) + (SELECT pay(9))'""")
+    update = ("UPDATE wallet SET due = report(get_due(id)) + "
+              "(SELECT max(due) FROM wallet w WHERE w.kind = wallet.kind)")
+    routines.compare_calls(
+        "UPDATE wallet SET due = report(get_due(id)) + get_max_due(kind)", "SELECT raise_dues()",
+        f"{update} RETURNING pay(id)",
+        "INSERT INTO wallet (id, due) VALUES (7, (SELECT max(due) FROM wallet)), (8, get_due(7))")
+    routines.compare_statements("ALTER TABLE wallet ADD CHECK (md5(due::text) <> '')")
+    routines.compare_calls(update)
+
+
 def test_each_use_of_a_volatile_value_sees_the_same_one(routines):
     routines.gateway.execute("DROP SEQUENCE IF EXISTS turn")
     routines.define(SCHEMA + "CREATE SEQUENCE turn;")
@@ -96,6 +114,6 @@ def test_a_join_does_not_see_the_writes_of_a_subquery(routines):
 
 def test_a_function_cannot_miss_rows_that_a_subquery_must_not_see(routines):
     routines.define(SCHEMA)
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="subquery reads its table"):
-        routines.gateway.execute("INSERT INTO wallet (id, due) VALUES "
-                                 "(7, (SELECT max(due) FROM wallet)), (8, get_due(7))")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="same statement"):
+        routines.gateway.execute("INSERT INTO wallet (id, due) VALUES (7, 1), (8, get_due(7)), "
+                                 "(9, (SELECT max(due) FROM wallet))")

@@ -136,6 +136,9 @@ class PlanExecutor final : public RowFunctionRunner {
   PlanExecutor(const PlanExecutor&) = delete;
   ~PlanExecutor() override { context_.evaluator.set_function_runner(nullptr); }
 
+  // As for RowWriter.
+  void begin_second_attempt() { is_second_attempt_ = true; }
+
   std::uint64_t run_queries(RowSink sink, std::uint64_t row_limit = UINT64_MAX) {
     std::size_t result_bytes = 0;
     for (const Query& query : std::span(plan_.queries).first(plan_.queries.size() - 1)) {
@@ -166,7 +169,7 @@ class PlanExecutor final : public RowFunctionRunner {
       triggers_.add_row(query, row, context_.evaluator);
       ++row_count;
     };
-    RowWriter writer(query, context_, query.writes_each_row, consume);
+    RowWriter writer(query, context_, query.writes_each_row, false, consume);
     row_writer_ = query.writes_each_row ? &writer : nullptr;
     std::vector<ValueView> input(query.row_width);
     while (const std::vector<Value>* record = read_record()) {
@@ -543,7 +546,7 @@ class PlanExecutor final : public RowFunctionRunner {
     };
     std::optional<RowWriter> writer;
     if (query.writes_each_row) {
-      row_writer_ = &writer.emplace(query, context_, defers_rows_, consume);
+      row_writer_ = &writer.emplace(query, context_, defers_rows_, is_second_attempt_, consume);
     }
     RowBuffer inputs(query.row_width);
     JoinState state{query, query.writes_each_row || query.has_several_effects};
@@ -558,7 +561,8 @@ class PlanExecutor final : public RowFunctionRunner {
       return true;
     });
     if (!writer) {
-      writer.emplace(query, context_, defers_rows_, consume).add_inputs(std::move(inputs));
+      writer.emplace(query, context_, defers_rows_, is_second_attempt_, consume)
+          .add_inputs(std::move(inputs));
     }
     row_writer_ = nullptr;
     writer->finish_rows(choose_write_mode(query));
@@ -574,9 +578,42 @@ class PlanExecutor final : public RowFunctionRunner {
   const PlanExecutor* parent_;
   RowWriter* row_writer_ = nullptr;  // While a query with Query::writes_each_row adds its rows.
   bool defers_rows_ = has_nested_statements(plan_);
+  bool is_second_attempt_ = false;
   TriggerQueue triggers_;
   std::vector<RowBuffer> results_;  // Of the queries before the main one.
 };
+
+// Replaces `rows` by the result. Only the execution shows whether a write must see its earlier rows
+// in a volatile call, or hide them from a read, so a failed choice is followed by the other one.
+std::uint64_t buffer_result(const Plan& plan, const ExecutionContext& context,
+                            std::uint64_t row_limit, RowBuffer& rows) {
+  SqlTransaction& transaction = context.transaction;
+  const auto keep_row = [&](RowView row) {
+    rows.add_row(row);
+    check_buffer_size(rows.get_byte_count(), "the result", transaction.get_buffer_limit());
+  };
+  const bool has_choice = std::ranges::any_of(plan.queries, &Query::writes_each_row);
+  const std::size_t notice_count = has_choice ? context.routines->get_notice_count() : 0;
+  try {
+    return PlanExecutor(plan, context).run_queries(keep_row, row_limit);
+  } catch (const RowVisibilityError&) {
+    if (!has_choice || !transaction.can_discard_statement()) {
+      throw;
+    }
+  }
+  transaction.discard_statement();
+  for (const SqlTablePointer& table : plan.tables) {
+    transaction.add_used_table(table);
+  }
+  context.routines->discard_notices(notice_count);
+  rows = RowBuffer(plan.get_main_query().output.columns.size());
+  // The first evaluator keeps the values of subqueries whose writes are now undone.
+  ExpressionEvaluator evaluator = context.evaluator.make_nested({});
+  const ExecutionContext second_context = context.replace_evaluator(evaluator);
+  PlanExecutor executor(plan, second_context);
+  executor.begin_second_attempt();
+  return executor.run_queries(keep_row, row_limit);
+}
 
 }  // namespace
 
@@ -609,11 +646,7 @@ std::uint64_t execute_limited_plan(const Plan& plan, const ExecutionContext& con
   }
   // The statement can start again as long as the client has none of its rows.
   RowBuffer rows(plan.get_main_query().output.columns.size());
-  const auto keep_row = [&](RowView row) {
-    rows.add_row(row);
-    check_buffer_size(rows.get_byte_count(), "the result", context.transaction.get_buffer_limit());
-  };
-  const std::uint64_t row_count = PlanExecutor(plan, context).run_queries(keep_row, row_limit);
+  const std::uint64_t row_count = buffer_result(plan, context, row_limit, rows);
   if (plan.may_write() && context.ends_transaction) {
     context.transaction.commit();
   }
@@ -621,6 +654,20 @@ std::uint64_t execute_limited_plan(const Plan& plan, const ExecutionContext& con
     sink(rows[index]);
   }
   return row_count;
+}
+
+void compute_output_values(const Plan& plan, const ExecutionContext& context,
+                           const ExpressionList& values, const RowBuffer& rows, std::size_t begin,
+                           std::size_t end, RowSink sink) {
+  PlanExecutor function_runner(plan, context);
+  std::vector<Value> results(values.size());
+  for (std::size_t row_index = begin; row_index < end; ++row_index) {
+    context.task.yield_periodically();
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      results[index] = context.evaluator.evaluate_expression(*values[index], rows[row_index]);
+    }
+    sink(std::vector<ValueView>(results.begin(), results.end()));
+  }
 }
 
 std::uint64_t execute_copy_plan(const Plan& plan, const ExecutionContext& context,

@@ -15,6 +15,9 @@ class RoutineCaller {
   virtual std::optional<std::uint64_t> run_as_program(const Plan& plan,
                                                       const ExecutionContext& context,
                                                       RowSink sink) = 0;
+  [[nodiscard]] virtual std::size_t get_notice_count() const = 0;
+  // Keeps only the first `count` notices.
+  virtual void discard_notices(std::size_t count) = 0;
 };
 
 // Returns true if the statement is one read that is the whole transaction. It needs no validation,
@@ -28,6 +31,10 @@ std::uint64_t execute_plan(const Plan& plan, const ExecutionContext& context, Ro
 // A SELECT may stop after `row_limit` rows.
 std::uint64_t execute_limited_plan(const Plan& plan, const ExecutionContext& context, RowSink sink,
                                    std::uint64_t row_limit);
+// Computes `values` of the main query of `plan` for each of `rows` from `begin` to `end`.
+void compute_output_values(const Plan& plan, const ExecutionContext& context,
+                           const ExpressionList& values, const RowBuffer& rows, std::size_t begin,
+                           std::size_t end, RowSink sink);
 // Runs the plan of COPY FROM. `read_record` returns the fields of the next record, which must stay
 // valid until its next call, or null.
 std::uint64_t execute_copy_plan(const Plan& plan, const ExecutionContext& context,

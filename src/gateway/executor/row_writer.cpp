@@ -3,7 +3,7 @@
 namespace tessdb::gateway {
 
 RowWriter::RowWriter(const Query& query, const ExecutionContext& context, bool defers_rows,
-                     RowSink sink)
+                     bool is_second_attempt, RowSink sink)
     : query_(query),
       context_(context),
       sink_(sink),
@@ -21,11 +21,15 @@ RowWriter::RowWriter(const Query& query, const ExecutionContext& context, bool d
         }
         return true;
       }),
-      executor_(*query.write, context, inputs_, consume_),
-      // A call interrupts an expression, so its flush must not evaluate another one.
-      flushes_each_row_(query.writes_each_row &&
-                        (query.write->has_gateway_checks() ||
-                         std::ranges::any_of(query.output.values, &SqlExpression::has_effect))) {
+      executor_(*query.write, context, inputs_, consume_) {
+  const bool has_output_effect =
+      std::ranges::any_of(query.output.values, &SqlExpression::has_effect);
+  // A call interrupts an expression, so its flush must not evaluate another one.
+  const bool evaluates_in_flush = query.write->has_gateway_checks() || has_output_effect;
+  const bool prefers_pending_rows = query.hides_written_rows && !evaluates_in_flush;
+  keeps_pending_rows_ = prefers_pending_rows != is_second_attempt && !executor_.uses_slices() &&
+                        !query.has_dependent_output;
+  flushes_each_row_ = query.writes_each_row && evaluates_in_flush && !keeps_pending_rows_;
   if (query.kind == StatementKind::kInsert) {
     inputs_.add_null_row();
   }
@@ -69,7 +73,7 @@ void RowWriter::run_volatile_call(absl::FunctionRef<void()> call) {
   if (flushes_each_row_) {
     return call();
   }
-  if (!query_.hides_written_rows || executor_.uses_slices()) {
+  if (!keeps_pending_rows_) {
     executor_.flush_steps(SqlTransaction::Mode::kDryRun);
     return call();
   }
@@ -78,7 +82,7 @@ void RowWriter::run_volatile_call(absl::FunctionRef<void()> call) {
   call();
   for (const Step& step : steps.get_steps_from(std::min(first_index, steps.size()))) {
     if (executor_.has_pending_dependency(step)) {
-      throw_unsupported(
+      throw RowVisibilityError(
           "a write whose subquery reads its table, and whose function accesses a row that it has "
           "written");
     }

@@ -10,7 +10,9 @@ namespace tessdb::gateway {
 class RowWriter {
  public:
   // `sink` receives each written row. With `defers_rows`, it may run further statements.
-  RowWriter(const Query& query, const ExecutionContext& context, bool defers_rows, RowSink sink);
+  // With `is_second_attempt`, it makes the other choice for `keeps_pending_rows_`, if it can.
+  RowWriter(const Query& query, const ExecutionContext& context, bool defers_rows,
+            bool is_second_attempt, RowSink sink);
   RowWriter(const RowWriter&) = delete;
 
   // Use only one of these two.
@@ -35,7 +37,10 @@ class RowWriter {
   RowBuffer deferred_rows_;
   const std::function<bool(std::size_t, RowView)> consume_;
   TableExecutor executor_;
-  bool flushes_each_row_;  // Otherwise only a volatile call does.
+  // For Query::writes_each_row. No part of the statement then sees its rows, and a volatile call
+  // that depends on one throws RowVisibilityError. Otherwise a read that must not see one does.
+  bool keeps_pending_rows_ = false;
+  bool flushes_each_row_ = false;  // Otherwise only a volatile call does.
 };
 
 }  // namespace tessdb::gateway

@@ -194,6 +194,11 @@ void collect_columns(const ExpressionPointer& expression, ExpressionList& column
   }
 }
 
+bool has_subquery(const ExpressionPointer& value) {
+  return value->has_call && ((value->row_function && !value->row_function->routine) ||
+                             std::ranges::any_of(value->operands, has_subquery));
+}
+
 bool is_same_expression(const SqlExpression& left, const SqlExpression& right) {
   return left.kind == right.kind && left.opcode == right.opcode &&
          left.function == right.function && left.index == right.index &&

@@ -163,6 +163,7 @@ ExpressionPointer reduce_operands(Opcode opcode, SqlType type,
 void flatten_operator(Opcode opcode, const ExpressionPointer& expression, ExpressionList& operands);
 // Appends the column nodes, with duplicates.
 void collect_columns(const ExpressionPointer& expression, ExpressionList& columns);
+bool has_subquery(const ExpressionPointer& value);
 // Compares the structure, and only those types on which the value of a function depends.
 bool is_same_expression(const SqlExpression& left, const SqlExpression& right);
 

@@ -102,9 +102,11 @@ struct Query {
   // A volatile function could tell the difference if several rows were computed before their
   // writes.
   bool writes_each_row = false;
-  // With `writes_each_row`: a subquery reads the written table, and must not see the rows. They
-  // stay pending if possible, and a call that depends on one of them fails with 0A000.
+  // With `writes_each_row`: a subquery reads the written table, and must not see the rows.
   bool hides_written_rows = false;
+  // Likewise: RETURNING has a call that can access a table of the write or of its other calls.
+  bool has_dependent_output = false;
+  bool has_only_column_effects = false;  // They are all in OutputPlan::columns.
   // It runs as the only source of the next query, which decides how many of its rows are computed.
   bool is_streamed = false;
   // Calls of routines for each written row, which run at the end of the statement.

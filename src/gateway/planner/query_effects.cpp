@@ -130,6 +130,25 @@ bool must_write_each_row(const Query& query, std::span<const Query> producers,
   return has_side_effect && calling_phase_count > 1;
 }
 
+bool has_dependent_output(const Query& query, std::span<const Query> producers,
+                          const SchemaCache& schema) {
+  const QueryEffects effects = list_effects(query);
+  std::set<RoutinePointer> output_routines;
+  std::set<RoutinePointer> other_routines;
+  collect_volatile_routines(effects.output_values, output_routines);
+  collect_volatile_routines(effects.source_values, other_routines);
+  collect_volatile_routines(effects.write_values, other_routines);
+  for (const Query& producer : producers) {
+    collect_volatile_routines(producer, other_routines);
+  }
+  const RoutineReach output_reach = find_routine_reach(output_routines, schema);
+  const RoutineReach other_reach = find_routine_reach(other_routines, schema);
+  return std::ranges::any_of(output_reach.table_names, [&](const std::string& name) {
+    return name == query.write->target.table->get_real_name() ||
+           other_reach.table_names.contains(name);
+  });
+}
+
 bool reads_only_result(const Query& query, std::size_t query_index) {
   return query.sources.size() == 1 && !query.sources[0].read && !query.sources[0].call &&
          query.sources[0].query_depth == 0 && query.sources[0].query_index == query_index;
@@ -148,6 +167,10 @@ void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_count
         effects.source_values.size() + effects.write_values.size() + effects.output_values.size();
     query.has_effect = effect_count > 0;
     query.has_several_effects = effect_count > 1;
+    const auto first_value = query.output.values.begin();
+    query.has_only_column_effects = std::cmp_equal(
+        effect_count, std::count_if(first_value, first_value + std::ssize(query.output.columns),
+                                    std::mem_fn(&SqlExpression::has_effect)));
     if (index == 0 || plan.queries[index - 1].write || reference_counts[index - 1] != 1 ||
         !reads_only_result(query, index - 1)) {
       chain_begin = index;
@@ -155,6 +178,8 @@ void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_count
     const auto producers = std::span<const Query>(plan.queries).first(index).subspan(chain_begin);
     query.writes_each_row =
         plan.calls_routines && query.write && must_write_each_row(query, producers, schema);
+    query.has_dependent_output =
+        query.writes_each_row && has_dependent_output(query, producers, schema);
     if (plan.calls_routines && std::ranges::any_of(producers, &Query::has_effect)) {
       plan.queries[index - 1].is_streamed = !query.write || query.writes_each_row;
     }

@@ -7,7 +7,7 @@
 
 namespace tessdb::gateway {
 
-// Sets Query::has_effect, has_several_effects, writes_each_row and is_streamed. `reference_counts`
+// Sets the fields of each Query that depend on its effects. `reference_counts`
 // has the number of sources that read the result of each query, with those of subqueries.
 void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_counts,
                      const SchemaCache& schema);

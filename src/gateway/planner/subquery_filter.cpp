@@ -7,11 +7,6 @@
 namespace tessdb::gateway {
 namespace {
 
-bool has_subquery(const ExpressionPointer& value) {
-  return value->has_call && ((value->row_function && !value->row_function->routine) ||
-                             std::ranges::any_of(value->operands, has_subquery));
-}
-
 // Appends the subqueries of one value and the values of outer queries to `arguments`, if they are
 // the same for all rows, and refers to them as the subquery with those arguments would.
 ExpressionPointer extract_arguments(const ExpressionPointer& value, ExpressionList& arguments) {

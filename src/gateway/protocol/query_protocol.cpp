@@ -269,7 +269,20 @@ bool QueryProtocol::has_effects_for_each_row(const SqlStatement& statement) {
 
 std::uint64_t QueryProtocol::get_row_limit() const {
   const Portal& portal = *running_portal_;
-  return portal.is_last_execute || portal.is_truncated ? portal.row_quota : UINT64_MAX;
+  return portal.is_last_execute || portal.is_truncated || portal.suspended_query ? portal.row_quota
+                                                                                 : UINT64_MAX;
+}
+
+SuspendedQuery* QueryProtocol::find_suspended_query() {
+  std::optional<SuspendedQuery>& query = running_portal_->suspended_query;
+  return query ? &*query : nullptr;
+}
+
+void QueryProtocol::prepare_suspension(Portal& portal) {
+  if (has_effects_for_each_row(*portal.statement) &&
+      SuspendedQuery::is_suspendable(*portal.statement->plan)) {
+    portal.suspended_query.emplace();
+  }
 }
 
 void QueryProtocol::fetch_rows(Portal& portal, std::uint64_t row_limit, bool is_unnamed) {
@@ -284,11 +297,25 @@ void QueryProtocol::fetch_rows(Portal& portal, std::uint64_t row_limit, bool is_
     const ParseNode& node = portal.statement->node;
     const bool receives_data = node.get_type() == "CopyStmt" && node["is_from"];
     const bool ends_batch = !receives_data && stream_.peek_message().type == frontend::kSync;
-    // That is how drivers ask for only the first rows. The executor cannot suspend a query.
-    portal.is_truncated = ends_batch && is_unnamed && row_limit != UINT64_MAX &&
-                          has_effects_for_each_row(*portal.statement);
+    // That is how drivers ask for only the first rows.
+    const bool is_likely_last = ends_batch && is_unnamed && row_limit != UINT64_MAX &&
+                                has_effects_for_each_row(*portal.statement);
+    const bool ends_transaction = ends_batch && session_.get_state() == SqlSession::State::kIdle;
+    // A suspended query would lock the rows that other consumers of a queue need.
+    if (row_limit != UINT64_MAX && !ends_transaction &&
+        !(is_likely_last &&
+          portal.statement->plan->get_main_query().lock_wait == LockWait::kSkip)) {
+      prepare_suspension(portal);
+    }
+    portal.is_truncated = is_likely_last && !portal.suspended_query;
     run_portal(portal, ends_batch);
     portal.is_truncated &= portal.row_quota == 0;
+  } else if (const std::optional<SuspendedQuery>& query = portal.suspended_query;
+             query && query->has_started() && query->has_rows()) {
+    run_portal(portal, false);
+  }
+  if (portal.suspended_query) {
+    check_session_size(0);
   }
   for (; portal.row_quota > 0 && !portal.waiting_rows.empty(); --portal.row_quota) {
     output_.append(portal.waiting_rows.front());
@@ -345,7 +372,8 @@ void QueryProtocol::check_session_size(std::size_t added_bytes) const {
   std::size_t byte_count = added_bytes;
   std::size_t plan_bytes = 0;
   for (const auto& [name, portal] : portals_) {
-    byte_count += kObjectOverhead + name.size() + portal->byte_count;
+    byte_count += kObjectOverhead + name.size() + portal->byte_count +
+                  (portal->suspended_query ? portal->suspended_query->get_byte_count() : 0);
     // The StatementStore may have one of the references.
     plan_bytes += get_compiled_bytes(*portal->statement) /
                   std::max<std::size_t>(portal->statement.use_count() - 1, 1);
@@ -370,11 +398,19 @@ void QueryProtocol::prefetch_unstarted_query(char next_message_type) {
   const auto entry = portals_.find(*std::exchange(unstarted_query_, std::nullopt));
   const bool ends_transaction =
       next_message_type == frontend::kSync && session_.get_state() == SqlSession::State::kIdle;
-  if (entry == portals_.end() || entry->second->has_started || ends_transaction ||
-      session_.can_write(*entry->second->statement)) {
+  if (entry == portals_.end() || entry->second->has_started || ends_transaction) {
     return;
   }
   Portal& portal = *entry->second;
+  if (session_.can_write(*portal.statement)) {
+    // Reading its rows would lock them before the first Execute.
+    if (!portal.statement->plan->locks_rows()) {
+      prepare_suspension(portal);
+    }
+    if (!portal.suspended_query) {
+      return;
+    }
+  }
   portal.row_quota = 0;
   portal.has_started = true;
   running_portal_ = &portal;

@@ -39,6 +39,7 @@ class QueryProtocol final : private StatementChannel {
     std::list<std::string> waiting_rows{};     // DataRow messages beyond the quota.
     std::optional<std::string> command_tag{};  // Set once the statement has run.
     std::optional<SqlError> prefetch_error{};  // The first Execute reports it.
+    std::optional<SuspendedQuery> suspended_query{};
     bool has_started = false;
     bool is_last_execute = false;  // The next message is a Sync that closes the portal.
     bool is_truncated =
@@ -66,12 +67,15 @@ class QueryProtocol final : private StatementChannel {
   void prefetch_unstarted_query(char next_message_type);
   void fetch_rows(Portal& portal, std::uint64_t row_limit, bool is_unnamed);
   bool has_effects_for_each_row(const SqlStatement& statement);
+  // Sets Portal::suspended_query if the query has calls that can wait until their rows are fetched.
+  void prepare_suspension(Portal& portal);
   void run_portal(Portal& portal, bool ends_batch);
   void send_description(Portal& portal);
   void send_copy_response(char type, std::size_t column_count);
 
   const std::vector<Value>& update_parameters() override;
   [[nodiscard]] std::uint64_t get_row_limit() const override;
+  SuspendedQuery* find_suspended_query() override;
   void send_row(std::span<const ValueView> row) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
   void begin_copy_in(std::size_t column_count) override;

@@ -36,9 +36,8 @@ class RoutineRunner final : public RoutineCaller {
   // They wait for the end of the statement, because an attempt that has a conflict leaves none.
   void add_notice(RoutineNotice notice);
   std::vector<RoutineNotice> take_notices();
-  [[nodiscard]] std::size_t get_notice_count() const { return notices_.size(); }
-  // Keeps only the first `count` notices.
-  void discard_notices(std::size_t count);
+  [[nodiscard]] std::size_t get_notice_count() const override { return notices_.size(); }
+  void discard_notices(std::size_t count) override;
 
   // Call it before each statement of a routine. It lets the other sessions run, and throws if the
   // calls are too deep, have taken too long, or are cancelled.

@@ -528,16 +528,32 @@ std::string SqlSession::execute_query(const Invocation& invocation) {
       invocation.parameters.size() < count) {
     throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", count);
   }
+  SuspendedQuery* suspended = invocation.channel.find_suspended_query();
+  SuspendedQuery attempt;  // Only a successful one advances `suspended`.
   const std::uint64_t row_count = run_with_retries(
       invocation, [&](RowView row) { invocation.channel.send_row(row); },
       [&](const Plan& plan, const ExecutionContext& context, RowSink sink) {
         context.evaluator.set_parameters(invocation.channel.update_parameters());
         const std::uint64_t row_limit = invocation.channel.get_row_limit();
-        if (row_limit != UINT64_MAX) {
+        if (row_limit != UINT64_MAX || suspended != nullptr) {
           history_.invalidate_later();  // A repetition would compute all rows.
         }
-        return execute_limited_plan(plan, context, sink, row_limit);
+        if (suspended == nullptr) {
+          return execute_limited_plan(plan, context, sink, row_limit);
+        }
+        attempt = *suspended;
+        if (!attempt.has_started()) {
+          // A schema change may have replaced the plan.
+          if (!SuspendedQuery::is_suspendable(plan)) {
+            return execute_plan(plan, context, sink);
+          }
+          attempt.read_rows(plan, context);
+        }
+        return attempt.fetch_rows(context, sink, row_limit);
       });
+  if (suspended != nullptr) {
+    *suspended = std::move(attempt);
+  }
   if (const std::string_view type = invocation.statement.node.get_type();
       type == "CallStmt" || type == "DoStmt") {
     return type == "DoStmt" ? "DO" : "CALL";

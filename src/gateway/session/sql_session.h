@@ -4,6 +4,7 @@
 #include "gateway/catalog/schema_statements.h"
 #include "gateway/executor/plan_executor.h"
 #include "gateway/executor/staged_tables.h"
+#include "gateway/executor/suspended_query.h"
 #include "gateway/session/block_history.h"
 #include "gateway/session/session_settings.h"
 #include "protocol/actor.h"
@@ -36,6 +37,9 @@ class StatementChannel {
   virtual const std::vector<Value>& update_parameters() = 0;
   // Returns the most rows of a query that the client can still fetch.
   [[nodiscard]] virtual std::uint64_t get_row_limit() const = 0;
+  // Returns null unless the client fetches the rows in parts, and their calls should wait for that.
+  // get_row_limit then concerns only the current part.
+  virtual SuspendedQuery* find_suspended_query() = 0;
   // `row` has the statement's `columns`.
   virtual void send_row(std::span<const ValueView> row) = 0;
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
