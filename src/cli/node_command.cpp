@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "common/errors.h"
 #include "config/config_file.h"
+#include "gateway/catalog/sql_row_validator.h"
 #include "server/server.h"
 
 namespace tessdb {
@@ -19,6 +20,7 @@ Status run_data_node(const NodeOptions& options) {
                       "--node is {}; expected 1 to {}, and a node of the file", options.node,
                       node_count);
   }
+  set_row_validator_factory(gateway::make_sql_row_validator);
   return run_server(config, NodeId{options.node});
 }
 

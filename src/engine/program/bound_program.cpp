@@ -152,6 +152,7 @@ Status BoundProgram::route_operations(ByteView hints, const Topology& topology) 
                       program_->unique_key_operations.size());
   }
   is_dependent_ = program_->is_dependent || has_invalid_key || (!has_one_key && exports_results());
+  is_dependence_required_ = false;
   home_ = has_one_key ? routes[0].partition : choose_home(topology);
   partitions_.resize(1);
   partitions_[0] = home_;
@@ -179,7 +180,8 @@ bool BoundProgram::move_reference_reads(PartitionId home) {
 
 bool BoundProgram::route_broadcast_operations(PartitionId local, const Topology& topology) {
   const std::vector<std::uint32_t>& indexes = program_->broadcast_operations;
-  if (indexes.empty() || indexes.size() * topology.get_partition_count() > kMaxRangePageCount ||
+  if (indexes.empty() || is_dependence_required_ ||
+      indexes.size() * topology.get_partition_count() > kMaxRangePageCount ||
       std::ranges::count(get_routes(), false, &OperationRoute::is_known) > std::ssize(indexes)) {
     return false;
   }

@@ -61,6 +61,9 @@ class BoundProgram {
   // Makes `home` the only partition, if the program only reads reference tables. Returns false, and
   // changes nothing, for any other program. Precondition: route_operations succeeded.
   bool move_reference_reads(PartitionId home);
+  // Makes the program dependent, also if it could be broadcast. Precondition: route_operations
+  // succeeded.
+  void require_dependent_execution() { is_dependent_ = is_dependence_required_ = true; }
   // Routes the broadcast operations to `local`, and makes all partitions participants of a program
   // that is no longer dependent. Returns false, and changes nothing, if it would stay dependent.
   // Precondition: route_operations succeeded.
@@ -117,6 +120,7 @@ class BoundProgram {
   ByteView encoded_parameters_;
   PartitionId home_;
   bool is_dependent_ = false;
+  bool is_dependence_required_ = false;
   bool is_evaluator_bound_ = false;  // Most keys need no evaluation.
   bool is_key_complete_ = false;     // The last result of encode_routing_key has no null value.
   std::uint32_t route_count_ = 0;

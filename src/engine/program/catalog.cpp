@@ -111,6 +111,26 @@ Status check_migrated_table(const CatalogChange& change, const Catalog& next) {
   return table->is_closed_for_migration ? make_migration_error(*table) : Status();
 }
 
+// The rows of the other table would lose the rows that they refer to.
+Status check_dropped_parents(const CatalogChange& change, const Catalog& catalog,
+                             const Catalog& next) {
+  if (!std::holds_alternative<DropTable>(change) &&
+      !std::holds_alternative<ReplaceTables>(change)) {
+    return {};
+  }
+  for (const auto& [name, table] : catalog.get_tables()) {
+    for (const TableLink& link : catalog.list_child_links(table->id)) {
+      if (!next.get_tables().contains(name) &&
+          next.get_tables().contains(link.child->schema.name)) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "foreign key '{}' of table '{}' refers to table '{}'; drop that first",
+                          link.key.name, link.child->schema.name, name);
+      }
+    }
+  }
+  return {};
+}
+
 // The gateway resolves a table before a view.
 Status check_view_name(const CatalogChange& change, const Catalog& catalog) {
   const auto* creation = std::get_if<CreateTable>(&change);
@@ -165,6 +185,19 @@ const std::vector<SqlObject>& Catalog::get_sql_objects() const {
   return sql_objects_ ? *sql_objects_ : kNoObjects;
 }
 
+const TableConstraints* Catalog::find_constraints(TableId table) const {
+  if (!constraints_) {
+    return nullptr;
+  }
+  const auto entry = constraints_->find(table);
+  return entry != constraints_->end() ? &entry->second : nullptr;
+}
+
+std::span<const TableLink> Catalog::list_child_links(TableId table) const {
+  const TableConstraints* constraints = find_constraints(table);
+  return constraints != nullptr ? constraints->child_links : std::span<const TableLink>();
+}
+
 Result<const Table*> Catalog::find_table(std::string_view name) const {
   const auto entry = get_tables().find(name);
   if (entry == get_tables().end()) {
@@ -208,6 +241,7 @@ Result<Catalog> Catalog::apply_change(const CatalogChange& change, std::uint32_t
   TESSDB_RETURN_IF_ERROR(check_new_defaults(change));
   TESSDB_RETURN_IF_ERROR(check_view_name(change, *this));
   TESSDB_RETURN_IF_ERROR(check_restoring_tables(change, *this));
+  TESSDB_RETURN_IF_ERROR(check_dropped_parents(change, *this, next));
   TESSDB_RETURN_IF_ERROR(check_staged_sequences(change, *this));
   TESSDB_RETURN_IF_ERROR(check_migrated_table(change, next));
   TESSDB_RETURN_IF_ERROR(check_subscription_table(*this, next));
@@ -306,6 +340,9 @@ void Catalog::update_derived_fields() {
   }
   encode(hashed, get_sql_objects());
   fingerprint_ = version_.value == 0 ? 0 : std::hash<ByteView>()(hashed.get_view());
+  ConstraintMap constraints = list_table_constraints(get_tables(), get_sql_objects());
+  constraints_ =
+      constraints.empty() ? nullptr : std::make_shared<const ConstraintMap>(std::move(constraints));
 }
 
 std::string encode_logged_change(ByteView encoded_change, std::uint32_t generation,

@@ -9,6 +9,7 @@
 
 #include "engine/program/catalog_change.h"
 #include "engine/program/table.h"
+#include "engine/program/table_constraints.h"
 
 namespace tessdb {
 
@@ -71,6 +72,10 @@ class Catalog {
   [[nodiscard]] const TableMap& get_tables() const;
   // In name order.
   [[nodiscard]] const std::vector<SqlObject>& get_sql_objects() const;
+  // Returns null if `table` has none.
+  [[nodiscard]] const TableConstraints* find_constraints(TableId table) const;
+  // Returns the foreign keys that refer to `table`.
+  [[nodiscard]] std::span<const TableLink> list_child_links(TableId table) const;
   // Fails with kUnknownTable. The table lives as long as any copy of this catalog.
   [[nodiscard]] Result<const Table*> find_table(std::string_view name) const;
   // Like find_table, for the name in an operation.
@@ -107,6 +112,7 @@ class Catalog {
   bool needs_char_migration_ = false;
   std::shared_ptr<const TableMap> tables_;
   std::shared_ptr<const std::vector<SqlObject>> sql_objects_;  // Null if there never was one.
+  std::shared_ptr<const ConstraintMap> constraints_;           // Null if it would be empty.
 };
 
 template <>

@@ -171,6 +171,7 @@ class OperationCompiler {
     operation_.fetched_columns = operation_.read_columns;
     operation_.row_use = find_row_use();
     if (operation_.is_write()) {
+      require_constraint_checks();
       operation_.moved_indexes = find_moved_indexes();
       // Checks, unique keys and the row size limit can depend on any column.
       operation_.read_columns = ~ColumnMask{0};
@@ -264,6 +265,41 @@ class OperationCompiler {
       }
     }
     return moved_indexes;
+  }
+
+  void require_constraint_checks() {
+    operation_.has_checks = !table_.checks.empty();
+    const TableConstraints* constraints = program_.catalog.find_constraints(table_.id);
+    if (constraints == nullptr || std::ranges::any_of(source_.conditions, is_gateway_marker)) {
+      return;
+    }
+    std::bitset<kMaxColumnCount> columns;
+    for (const CompiledAssignment& assignment : operation_.assignments) {
+      columns.set(assignment.column_index);
+    }
+    if (operation_.can_insert()) {
+      columns.set();
+    }
+    if ((columns & constraints->validated_columns).any()) {
+      operation_.needs_validator = operation_.has_checks = true;
+      operation_.fetched_columns |= constraints->validated_columns.all() ? ~ColumnMask{0} : 0;
+    }
+    const bool is_erase = operation_.kind == OperationKind::kErase;
+    // A new row of a referenced table removes no key, and the primary key never changes.
+    const bool is_only_referenced =
+        constraints->parent_links.empty() && constraints->partial_keys.empty();
+    if (is_only_referenced && operation_.can_insert()) {
+      columns.reset();
+      for (const auto* assignments : {&operation_.assignments, &operation_.conflict_assignments}) {
+        for (const CompiledAssignment& assignment : *assignments) {
+          columns[assignment.column_index] = operation_.kind == OperationKind::kUpsert;
+        }
+      }
+    }
+    program_.needs_key_checks |=
+        is_erase ? !constraints->child_links.empty() : (columns & constraints->key_columns).any();
+    // An ON DELETE action may write a table with a unique key.
+    program_.can_change_unique_keys |= is_erase && !constraints->child_links.empty();
   }
 
   [[nodiscard]] RowUse find_row_use() const {
@@ -425,6 +461,9 @@ class OperationCompiler {
     for (const Condition& condition : source_.conditions) {
       if (condition.action > ConditionAction::kBackfillOneKey) {
         return make_invalid("a condition has an unknown action");
+      }
+      if (is_gateway_marker(condition)) {
+        continue;
       }
       if (condition.action == ConditionAction::kBackfillOneKey) {
         const std::vector<ExpressionNode>& nodes = condition.predicate.get_nodes();
@@ -598,7 +637,7 @@ ColumnMask find_implicitly_read_columns(const Table& table) {
 }
 
 // Later operations read a written row from the overlay, so a write fetches their columns too.
-void extend_fetched_columns(std::vector<CompiledOperation>& operations) {
+void extend_fetched_columns(std::vector<CompiledOperation>& operations, bool needs_all_columns) {
   std::map<const Table*, ColumnMask> columns_by_table;
   for (const CompiledOperation& operation : operations) {
     const auto [entry, is_new] = columns_by_table.try_emplace(operation.table);
@@ -607,7 +646,8 @@ void extend_fetched_columns(std::vector<CompiledOperation>& operations) {
   }
   for (CompiledOperation& operation : operations) {
     if (operation.is_write()) {
-      operation.fetched_columns = columns_by_table.at(operation.table);
+      operation.fetched_columns =
+          needs_all_columns ? ~ColumnMask{0} : columns_by_table.at(operation.table);
     }
   }
 }
@@ -708,7 +748,7 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
         return operation.table == kSubscriptionTable &&
                (operation.kind == OperationKind::kRead || operation.kind == OperationKind::kUpdate);
       });
-  extend_fetched_columns(compiled->operations);
+  extend_fetched_columns(compiled->operations, compiled->needs_key_checks);
   mark_final_accesses(*compiled);
   list_broadcast_operations(*compiled);
   plan_keys(*compiled);
@@ -735,6 +775,25 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_
     return make_invalid("the encoded program is malformed");
   }
   return compile_program(program, catalog);
+}
+
+Result<std::shared_ptr<const CompiledProgram>> compile_constraint_operation(
+    const Operation& operation, const Catalog& catalog) {
+  auto compiled = std::make_shared<CompiledProgram>();
+  compiled->catalog = catalog;
+  std::set<TableId> extended_indexes;
+  TESSDB_ASSIGN_OR_RETURN(table, catalog.resolve_table(operation.table));
+  for (const UniqueKey& key : table->unique_keys) {
+    extended_indexes.insert(key.index->id);
+  }
+  TESSDB_RETURN_IF_ERROR(add_operation(operation, *compiled, extended_indexes));
+  if (compiled->closed_table != nullptr) {
+    return make_migration_error(*table);
+  }
+  compiled->operations[0].is_result_used = true;
+  extend_fetched_columns(compiled->operations, true);
+  plan_keys(*compiled);
+  return std::shared_ptr<const CompiledProgram>(std::move(compiled));
 }
 
 HiddenWrites classify_hidden_writes(ByteView encoded_program) {

@@ -81,6 +81,8 @@ struct CompiledOperation {
   bool reads_version = false;
   bool conditions_read_new_row = false;
   bool skips_time_zone_checks = false;
+  bool needs_validator = false;       // See TableConstraints::validated_columns.
+  bool has_checks = false;            // That, or its table has a check.
   bool defers_unique_checks = false;  // These two are as in ConditionAction.
   bool omits_reads = false;
   std::optional<TableId> backfilled_key;  // See ConditionAction::kBackfillOneKey.
@@ -175,6 +177,9 @@ struct CompiledProgram {
   bool reads_reference_version = false;  // Then it is dependent, and uses kReferencePartition.
   bool omits_computed_defaults = false;  // It cannot execute before assign_computed_defaults.
   bool can_change_unique_keys = false;   // If false, no execution outputs an IndexChange.
+  // A write that no gateway has marked can violate a foreign key or a partial unique index. So its
+  // commit must be dependent, whatever `is_dependent` is.
+  bool needs_key_checks = false;
 };
 
 // Takes time and memory linear in the size of the untrusted program. An error names the operation.
@@ -183,6 +188,11 @@ Result<std::shared_ptr<const CompiledProgram>> compile_program(const Program& pr
 // `encoded_program` is encode_to_string(program).
 Result<std::shared_ptr<const CompiledProgram>> compile_program(ByteView encoded_program,
                                                                const Catalog& catalog);
+
+// For an operation that the executor adds after those of a program, to keep a constraint. It sees
+// their writes, needs no hint, and keeps its result.
+Result<std::shared_ptr<const CompiledProgram>> compile_constraint_operation(
+    const Operation& operation, const Catalog& catalog);
 
 // The role that a program needs for its writes of hidden tables, in ascending order.
 enum class HiddenWrites : std::uint8_t {

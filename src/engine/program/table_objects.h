@@ -16,16 +16,6 @@
 
 namespace tessdb {
 
-// It is an annotation of its first column, or part of a TableAddition.
-struct ForeignKey {
-  static constexpr bool kIsExtensible = true;
-  std::string name;
-  std::vector<std::string> columns;
-  std::string parent;
-  std::vector<std::string> parent_columns;
-  std::string delete_action;  // "CASCADE", "SET NULL", or empty for an error.
-};
-
 // A default or a constraint that is not part of the table's TableSchema.
 struct TableAddition {
   static constexpr bool kIsExtensible = true;

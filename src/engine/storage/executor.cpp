@@ -2,6 +2,7 @@
 
 #include "engine/program/program_errors.h"
 #include "engine/program/result_codec.h"
+#include "engine/storage/key_checker.h"
 #include "engine/storage/write_set_builder.h"
 #include "protocol/encoded_sequence.h"
 
@@ -10,6 +11,7 @@ namespace tessdb {
 struct Executor::Workspace : ExecutionState {
   WriteSetBuilder writes;
   RowFetcher fetcher;
+  KeyChecker key_checker;
 };
 
 namespace {
@@ -246,7 +248,7 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
       TESSDB_RETURN_IF_ERROR(status);
     }
     if (program != nullptr) {
-      TESSDB_RETURN_IF_ERROR(run_dependent_operations(store, *program, options.checks_unique_keys));
+      TESSDB_RETURN_IF_ERROR(run_dependent_operations(store, *program, options));
     }
     if (!locator.get_missing_accesses().empty()) {
       return {};
@@ -268,7 +270,7 @@ Status Executor::execute_dependent(const BoundProgram* program, const DependentO
 }
 
 Status Executor::run_dependent_operations(const RowStore& store, const BoundProgram& program,
-                                          bool checks_unique_keys) {
+                                          const DependentOptions& options) {
   TESSDB_RETURN_IF_ERROR(start_program(store, program));
   const CompiledProgram& compiled = program.get_program();
   ExecutionState& state = *workspace_;
@@ -311,6 +313,15 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
       }
     }
   }
+  if (compiled.needs_key_checks && options.checks_constraints && !lacks_rows()) [[unlikely]] {
+    if (const std::optional<KeyChecker::Violation> violation =
+            workspace_->key_checker.check_written_rows(store, state, output_)) {
+      output_.failed_operation = violation->operation_index;
+      return add_operation_context(
+          violation->status, violation->operation_index,
+          compiled.operations[violation->operation_index].table->schema.name);
+    }
+  }
   if (state.writes_reference_table) {
     lock_reference_tables(state.locator);
   }
@@ -321,7 +332,7 @@ Status Executor::run_dependent_operations(const RowStore& store, const BoundProg
           workspace_->writes.add_written_rows(compiled, state, output_)) {
     return fail_operation(compiled, *failed_index, state, output_);
   }
-  return output_.index_changes.empty() || !checks_unique_keys
+  return output_.index_changes.empty() || !options.checks_unique_keys
              ? Status()
              : workspace_->writes.add_index_entries(store, output_.index_changes, state, output_);
 }

@@ -38,6 +38,8 @@ struct DependentOptions {
   // The missing accesses include those of operations that a guard or a return may yet skip.
   bool predicts_branches = true;
   bool checks_unique_keys = true;  // If false, the write set lacks their entries.
+  // For CompiledProgram::needs_key_checks. A dry run may lack some writes of its transaction.
+  bool checks_constraints = true;
 };
 
 // The views are valid until the next Executor::execute or reset, even if the store changes.
@@ -130,7 +132,7 @@ class Executor {
                                const ExecutionOptions& options);
   void record_used_work();
   Status run_dependent_operations(const RowStore& store, const BoundProgram& program,
-                                  bool checks_unique_keys);
+                                  const DependentOptions& options);
 
   ExecutionOutput output_;
   std::unique_ptr<Workspace> workspace_;

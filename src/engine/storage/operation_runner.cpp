@@ -526,7 +526,7 @@ class OperationRunner {
     if (is_sparse) {
       if (!assigned.has_null && row.stored->body_size + assigned.string_size <= kMaxRowSize &&
           table_.layout.has_all_required_columns(inputs_.row.body)) [[likely]] {
-        if (!table_.checks.empty()) {
+        if (operation_.has_checks) {
           evaluate_checks({&table_.layout, inputs_.row.body, values.data(), assigned_columns_});
         }
         return values;
@@ -587,7 +587,7 @@ class OperationRunner {
         evaluator_.set_error(make_limit_error("row size", size, kMaxRowSize));
       }
     }
-    if (!table_.checks.empty()) {
+    if (operation_.has_checks) {
       evaluate_checks({.values = values.data()});
     }
   }
@@ -607,6 +607,13 @@ class OperationRunner {
       }
     }
     inputs_ = operation_inputs;
+    if (RowValidator* validator =
+            operation_.needs_validator && !evaluator_.has_failed()
+                ? state_.validators.find_validator(store_.get_catalog(), table_)
+                : nullptr) {
+      validator->validate_row(row, assigned_columns_, operation_.skips_time_zone_checks,
+                              evaluator_);
+    }
   }
 
   void finish_result(bool is_enabled) {

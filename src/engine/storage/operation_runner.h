@@ -3,6 +3,7 @@
 #include "engine/storage/executor.h"
 #include "engine/storage/overlay.h"
 #include "engine/storage/result_builder.h"
+#include "engine/storage/row_validator.h"
 #include "engine/storage/written_key_index.h"
 
 namespace tessdb {
@@ -34,6 +35,7 @@ struct ExecutionState {
   std::array<EvaluatedKey, kSharedKeyCount + 1> keys;
   std::uint8_t valid_key_mask = 0;
   ResultBuilder result;  // Of the current operation.
+  RowValidatorCache validators;
 };
 
 // Runs one operation: adds its writes to the overlay, and its read and its result to `output`.

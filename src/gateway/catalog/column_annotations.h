@@ -1,62 +1,15 @@
 #pragma once
 
-// What SQL knows about a column and the cluster does not. Each line of ColumnSchema::annotation is
-// "sql_NAME:VALUE". The cluster does not validate them.
+// The annotations of columns that hold SQL's types and sequences.
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-
-#include "engine/program/codecs.h"
+#include "engine/program/annotations.h"
 #include "gateway/sql_error.h"
 #include "gateway/types/sql_type.h"
 
 namespace tessdb::gateway {
 
-inline void add_annotation(ColumnSchema& column, std::string_view name, std::string_view value) {
-  column.annotation.append(column.annotation.empty() ? "sql_" : "\nsql_")
-      .append(name)
-      .append(":")
-      .append(value);
-}
-
-inline std::vector<std::string> list_annotations(const ColumnSchema& column,
-                                                 std::string_view name) {
-  const std::string prefix = "sql_" + std::string(name) + ":";
-  std::vector<std::string> values;
-  for (const absl::string_view line : absl::StrSplit(column.annotation, '\n')) {
-    if (line.substr(0, prefix.size()) == prefix) {
-      values.emplace_back(line.substr(prefix.size()));
-    }
-  }
-  return values;
-}
-
-inline void remove_annotations(ColumnSchema& column, std::string_view name) {
-  std::vector<std::string> lines = absl::StrSplit(column.annotation, '\n');
-  std::erase_if(lines, [prefix = "sql_" + std::string(name) + ":"](const std::string& line) {
-    return line.starts_with(prefix);
-  });
-  column.annotation = absl::StrJoin(lines, "\n");
-}
-
-template <typename T>
-void add_encoded_annotation(ColumnSchema& column, std::string_view name, const T& value) {
-  add_annotation(column, name, absl::Base64Escape(encode_to_string(value)));
-}
-
-template <typename T>
-std::vector<T> list_encoded_annotations(const ColumnSchema& column, std::string_view name) {
-  std::vector<T> values;
-  for (const std::string& text : list_annotations(column, name)) {
-    std::string encoded;
-    if (std::optional<T> value =
-            absl::Base64Unescape(text, &encoded) ? decode<T>(encoded) : std::nullopt) {
-      values.push_back(*std::move(value));
-    }
-  }
-  return values;
-}
+using tessdb::add_encoded_annotation;
+using tessdb::list_encoded_annotations;
 
 inline SqlType get_sql_type(const ColumnSchema& column) {
   if (const std::vector<EnumType> types = list_encoded_annotations<EnumType>(column, "enum");

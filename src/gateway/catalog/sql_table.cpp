@@ -57,6 +57,15 @@ SqlTable::SqlTable(const TableSchema& schema, std::uint64_t sequence_id,
   }
 }
 
+bool SqlTable::has_sql_constraints() const {
+  return !child_tables.empty() || !foreign_keys.empty() || !stored_checks.empty() ||
+         std::ranges::count(additions, TableAddition::Kind::kPartialKey, &TableAddition::kind) >
+             0 ||
+         std::ranges::any_of(get_schema().columns, [](const ColumnSchema& column) {
+           return !list_annotations(column, "type").empty();
+         });
+}
+
 bool SqlTable::is_always_generated(std::uint16_t column_index) const {
   const ColumnSchema& column = get_schema().columns[column_index];
   return !columns[column_index].generation_text.empty() ||

@@ -51,6 +51,8 @@ struct SqlTable {
   // Returns the name of an index or a unique key. The parser truncates a longer one to `name`.
   [[nodiscard]] std::optional<std::string> find_index_name(std::string_view name) const;
   [[nodiscard]] bool has_ready_index(std::string_view name) const;
+  // Returns true if the table may have TableConstraints.
+  [[nodiscard]] bool has_sql_constraints() const;
   [[nodiscard]] bool has_hidden_key() const { return visible_columns.size() < columns.size(); }
   // The table's annotation is the name of its primary key constraint, if it has one.
   [[nodiscard]] std::string get_primary_key_name() const {

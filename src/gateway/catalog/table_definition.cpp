@@ -616,6 +616,14 @@ ResolvedExpression resolve_stored_expression(const std::string& text, const SqlT
   return resolved;
 }
 
+ExpressionPointer translate_stored_check(const StoredCheck& check, const SqlTable& table,
+                                         const SchemaCache& schema) {
+  DefinitionPlanner planner(schema, "");
+  TranslationContext context{.assumes_utc = false};
+  NameScope scope = declare_columns(table, check.value_column);
+  return ExpressionTranslator(context, scope, &planner).translate_stored_text(check.text, scope);
+}
+
 void check_domain(const std::shared_ptr<const ParseTree>& tree, const SchemaCache& schema,
                   const FormatContext& time, DefinitionRecord& record) {
   const ParseNode statement = tree->get_statements()[0];

@@ -6,6 +6,7 @@
 
 #include "engine/program/catalog_change.h"
 #include "gateway/catalog/sql_table.h"
+#include "gateway/expression/sql_expression.h"
 #include "gateway/routine/definition_record.h"
 #include "gateway/types/time_zone.h"
 
@@ -46,6 +47,9 @@ ResolvedExpression resolve_stored_expression(const std::string& text, const SqlT
                                              const SqlTable* table, const SchemaCache& schema,
                                              const FormatContext& time,
                                              std::string_view value_column = {});
+// Returns the condition for a row whose entries are the columns of `table`.
+ExpressionPointer translate_stored_check(const StoredCheck& check, const SqlTable& table,
+                                         const SchemaCache& schema);
 AddColumn translate_added_column(const ParseNode& definition, std::string table,
                                  const FormatContext& time);
 // Translates a CHECK or the predicate of an index.

@@ -1,30 +1,10 @@
 #include "gateway/catalog/tool_columns.h"
 
 #include "common/errors.h"
-#include "gateway/types/array_value.h"
-#include "gateway/types/datetime.h"
+#include "gateway/types/stored_value.h"
 #include "gateway/types/value_format.h"
 
 namespace tessdb::gateway {
-namespace {
-
-// The library can store any bytes or integer.
-bool has_valid_encoding(const SqlType& type, ValueView value) {
-  if (type.is_array) {
-    const auto elements = decode<std::vector<Value>>(value.get_string());
-    return elements && std::ranges::all_of(*elements, [&](const Value& element) {
-             return element.is_null() || (element.get_type() == type.get_info().value_type &&
-                                          has_valid_encoding(type.id, element));
-           });
-  }
-  if (type == SqlTypeId::kTimeOfDay) {
-    return value.get_int64() >= 0 && value.get_int64() <= kMicrosecondsPerDay;
-  }
-  return (type != SqlTypeId::kUuid && type != SqlTypeId::kInterval) ||
-         std::ssize(value.get_string()) == type.get_info().size;
-}
-
-}  // namespace
 
 std::optional<ColumnFormat> ColumnFormat::find_format(const ColumnSchema& column) {
   SqlType type = get_sql_type(column);

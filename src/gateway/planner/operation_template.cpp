@@ -3,6 +3,7 @@
 #include "engine/program/codecs.h"
 #include "engine/program/expression_rewriting.h"
 #include "engine/program/index_key.h"
+#include "engine/program/table_constraints.h"
 #include "gateway/process_memory.h"
 #include "gateway/sql_error.h"
 #include "tessdb/limits.h"
@@ -69,6 +70,13 @@ void OperationTemplate::append_to_program(Program& program, std::uint32_t first_
   rewrite_nodes(program.operations.emplace_back(operation), [&](ExpressionNode& node) {
     node.index += node.opcode == Opcode::kParameter ? first_parameter : 0;
   });
+  add_marker(program.operations.back());
+}
+
+void OperationTemplate::add_marker(Operation& copy) const {
+  if (needs_marker && copy.kind != OperationKind::kRead) {
+    copy.conditions.push_back(make_gateway_marker());
+  }
 }
 
 std::vector<Value> OperationTemplate::compute_arguments(
@@ -113,7 +121,7 @@ TemplatePointer OperationTemplate::make_failing_copy(const DeferredError& deferr
     }
     expression = nodes.empty() ? Expression() : Expression(std::move(nodes));
   });
-  copy->encoding = encode_to_string(Program{{copy->operation}});
+  copy->encoding = encode_to_string(Program{{copy->operation}}, needs_marker);
   return copy;
 }
 
@@ -150,7 +158,7 @@ TemplatePointer OperationTemplate::replace_operation(Operation replacement) cons
   auto copy = std::make_shared<OperationTemplate>(*this);
   copy->arguments.resize(argument_count);
   copy->operation = std::move(replacement);
-  copy->encoding = encode_to_string(Program{{copy->operation}});
+  copy->encoding = encode_to_string(Program{{copy->operation}}, needs_marker);
   return copy;
 }
 
@@ -160,7 +168,7 @@ TemplatePointer OperationTemplate::insert_returned_values(const std::vector<Expr
   std::vector<Expression>& returned = copy->operation.returned_values;
   returned.insert(returned.end() - static_cast<std::ptrdiff_t>(trailing_count), values.begin(),
                   values.end());
-  copy->encoding = encode_to_string(Program{{copy->operation}});
+  copy->encoding = encode_to_string(Program{{copy->operation}}, needs_marker);
   return copy;
 }
 
@@ -197,7 +205,7 @@ Expression TemplateBuilder::lower_expression(const ExpressionPointer& value, Opc
 
 TemplatePointer TemplateBuilder::build_template() const {
   auto result = std::make_shared<OperationTemplate>(result_);
-  result->encoding = encode_to_string(Program{{result->operation}});
+  result->encoding = encode_to_string(Program{{result->operation}}, result->needs_marker);
   return result;
 }
 

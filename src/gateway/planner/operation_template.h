@@ -34,6 +34,8 @@ struct OperationTemplate {
 
   // Appends the operation to `program`, with its parameters from `first_parameter` on.
   void append_to_program(Program& program, std::uint32_t first_parameter) const;
+  // Tells the nodes that the gateway checks the constraints for `copy` of the operation.
+  void add_marker(Operation& copy) const;
   // If it sets `deferred`, the values are those for make_failing_copy.
   std::vector<Value> compute_arguments(ExpressionEvaluator& evaluator, RowView row,
                                        std::shared_ptr<DeferredError>& deferred) const;
@@ -56,6 +58,7 @@ struct OperationTemplate {
   std::vector<Argument> arguments;
   std::vector<Branch> branches;
   std::string encoding;
+  bool needs_marker = false;  // It writes a table whose constraints the nodes would check again.
 };
 
 using TemplatePointer = std::shared_ptr<const OperationTemplate>;
@@ -72,6 +75,7 @@ class TemplateBuilder {
   TemplateBuilder(SourceSet source, OperationKind kind, const std::string& table);
 
   [[nodiscard]] Operation& get_operation() { return result_.operation; }
+  void require_marker() { result_.needs_marker = true; }
   // The gateway evaluates all of `value`.
   Expression add_argument(const ExpressionPointer& value);
   // The cluster evaluates `value` if it can, and reads the columns with `column_opcode`.

@@ -130,6 +130,9 @@ class TemplateFactory {
 
   [[nodiscard]] TemplateBuilder add_results(TemplateBuilder builder) const {
     Operation& operation = builder.get_operation();
+    if (plan_.kind != StatementKind::kSelect && plan_.target.table->has_sql_constraints()) {
+      builder.require_marker();
+    }
     if (!plan_.time_zone_checks.empty()) {
       operation.conditions.push_back({true, ConditionAction::kSkipTimeZoneChecks});
     }

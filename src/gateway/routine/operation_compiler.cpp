@@ -313,6 +313,7 @@ void StatementCompiler::check_proposed_row(const TableOperation& write, const Ex
 StatementCompiler::PendingOperation StatementCompiler::bind_template(const TemplatePointer& source,
                                                                      SymbolicRow input) {
   PendingOperation pending{std::move(input), source->operation, source};
+  source->add_marker(pending.operation);
   const ExpressionPointer& guard = pending.input.presence;
   const std::vector<ExpressionNode>& limit = source->operation.row_limit.get_nodes();
   std::vector<Expression> arguments;

@@ -4,7 +4,6 @@ The library inserts bytes that encode no array into an array column, and text th
 a jsonb column. Both inserts succeed. Control: the columns have the types bytea and text, for which
 those values are valid.
 """
-# Known issue: expected to fail.
 
 from harness.programs import run_program
 from reproductions.common import get_client_path, run_reproduction, start_cluster

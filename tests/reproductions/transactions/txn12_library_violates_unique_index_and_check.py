@@ -4,7 +4,6 @@ SQL adds a partial unique index and a check. The library and `tessdb import` the
 violate them (docs/guarantees.md: a unique key has one row; checks hold for each written row).
 Control: the constraints are a whole unique key and a check of CREATE TABLE.
 """
-# Known issue: expected to fail.
 
 from harness.programs import run_program
 from reproductions.common import get_client_path, run_reproduction, start_cluster

@@ -4,7 +4,6 @@ The foreign key has ON DELETE CASCADE. The library erases a referenced row and i
 `tessdb import` inserts another, and a referenced row that SQL wrote expires. The last case needs
 nothing but SQL. Control: SQL makes the same changes.
 """
-# Known issue: expected to fail.
 
 import time
 

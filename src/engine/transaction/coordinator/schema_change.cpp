@@ -41,12 +41,34 @@ Status check_required_epochs(const std::vector<Epoch>& epochs, const View& view)
   return {};
 }
 
+// `names` are the tables that lose their rows.
+Status check_referencing_rows(const std::set<std::string>& names, const RowStore& store) {
+  const Catalog& catalog = store.get_catalog();
+  for (const std::string& name : names) {
+    const Result<const Table*> table = catalog.find_table(name);
+    for (const TableLink& link :
+         catalog.list_child_links(table.is_ok() ? (*table)->id : TableId())) {
+      if (!names.contains(link.child->schema.name) &&
+          store.find_table(link.child->id)->get_row_count() > 0) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "foreign key '{}' refers to table '{}', and table '{}' is not empty",
+                          link.key.name, name, link.child->schema.name);
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_change_rows(ByteView logged_change, const RowStore& store) {
   // Every partition calls this, so it must not decode a large change of another kind.
   Decoder decoder(logged_change);
-  if (decoder.read<std::uint8_t>() != CatalogChange(ReplaceTables()).index()) {
+  const auto kind = decoder.read<std::uint8_t>();
+  if (kind == CatalogChange(TruncateTable()).index()) {
+    return check_referencing_rows({decoder.read<TruncateTable>().table}, store);
+  }
+  if (kind != CatalogChange(ReplaceTables()).index()) {
     return {};
   }
   const auto [replacements, unchanged_since] = decoder.read<ReplaceTables>();
@@ -56,7 +78,11 @@ Status check_change_rows(ByteView logged_change, const RowStore& store) {
         "unchanged_since is {}, a schema version that a cluster recovery has discarded",
         *unchanged_since);
   }
+  std::set<std::string> emptied_names;
   for (const TableReplacement& replacement : replacements) {
+    if (!replacement.requires_empty_table) {
+      emptied_names.insert(replacement.table);
+    }
     const Result<const Table*> table = store.get_catalog().find_table(replacement.table);
     if (!table.is_ok()) {
       continue;
@@ -71,7 +97,7 @@ Status check_change_rows(ByteView logged_change, const RowStore& store) {
                         replacement.table);
     }
   }
-  return {};
+  return check_referencing_rows(emptied_names, store);
 }
 
 bool SchemaChange::begin_attempt() {

@@ -143,6 +143,11 @@ Status bind_execute_request(const ExecuteRequest& request, const CompiledProgram
   }
   TESSDB_RETURN_IF_ERROR(
       bound_program.bind(program, request.parameters.bytes, request.hints, topology));
+  // Only a gateway commits slices.
+  if (program.needs_key_checks && request.mode == ExecuteMode::kWrite &&
+      request.flags.slice_owner == 0) [[unlikely]] {
+    bound_program.require_dependent_execution();
+  }
   if (bound_program.get_home() != request.header.partition) [[unlikely]] {
     bound_program.move_reference_reads(request.header.partition);
   }

@@ -27,6 +27,13 @@ Program make_erase_program(const Table& table, std::size_t row_count) {
   return program;
 }
 
+// Returns false if all foreign keys to `table` delete rows to which nothing refers.
+bool may_refuse_erasure(const Catalog& catalog, const Table& table) {
+  return std::ranges::any_of(catalog.list_child_links(table.id), [&](const TableLink& link) {
+    return link.key.delete_action != "CASCADE" || !catalog.list_child_links(link.child->id).empty();
+  });
+}
+
 }  // namespace
 
 RowExpirer::RowExpirer(PrimaryPartition& primary, Coordinator& coordinator)
@@ -128,6 +135,9 @@ std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
   std::size_t last_key_offset = 0;
   parameters_.clear();
   encode(parameters_, ValueView(cluster_time));
+  // A row that a foreign key keeps must not keep the others.
+  const std::size_t max_row_count =
+      may_refuse_erasure(primary_.state.get_catalog(), table) ? 1 : session.max_row_count;
   RowPrefetcher prefetcher;
   const auto add_row = [&](const Row& row) {
     prefetcher.add_row(*rows, row.get_key(), RowUse::kErase);
@@ -137,7 +147,7 @@ std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
       encode_parameters(parameters_, {&value, 1});
     }
     byte_count += row.body_size;
-    return ++row_count < session.max_row_count && byte_count < kBytesPerStep;
+    return ++row_count < max_row_count && byte_count < kBytesPerStep;
   };
   if (const auto position = index->visit_due_rows(cluster_time, pass.position, add_row)) {
     passes_.push_back({pass.table, *position});

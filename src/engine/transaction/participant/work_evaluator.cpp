@@ -149,8 +149,9 @@ std::optional<Lock> WorkEvaluator::evaluate_dependent(const PartitionState& stat
   const RowLocator::Inputs rows{&state.get_store(), &topology, work.partition,
                                 make_row_version(state.get_last_position()), work.imported_results};
   record_status(executor_.execute_dependent(
-      work.program, {rows, work.read_set, get_memory_limit(state, work), work.budget,
-                     work.predicts_branches, work.checks_unique_keys}));
+      work.program,
+      {rows, work.read_set, get_memory_limit(state, work), work.budget, work.predicts_branches,
+       work.checks_unique_keys, is_write && work.slice_owner == 0}));
   if (exceeds_budget()) [[unlikely]] {
     return std::nullopt;
   }

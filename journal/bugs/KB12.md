@@ -1,0 +1,3 @@
+# KB12: only gateways enforced foreign keys
+
+See [GW180](GW180.md).
