@@ -13,10 +13,9 @@ constexpr std::size_t kBaselineWindowCount = 64;
 // The rate settles where at most one window in 36 exceeds the budget.
 constexpr double kRateIncreaseFactor = 1.02;
 constexpr double kMaxRateDecreaseFactor = 0.5;
-// Requests queue if every commit of several windows exceeds the baseline by this many latency
-// budgets. A large statement delays only the commits around it.
+// Requests queue if every commit of several round trips exceeds the baseline by this many latency
+// budgets. A large statement or a pause delays only the commits around it.
 constexpr int kCongestionBudgetCount = 10;
-constexpr std::uint32_t kMinCongestedWindowCount = 2;
 constexpr Duration kMaxQueueDrainTime = 3s;
 constexpr double kSlowStartFactor = 1.2;
 // Both are for the whole node.
@@ -67,7 +66,9 @@ void CopyPacer::begin_slow_start() {
 void CopyPacer::record_commit_latency(Duration latency, TimePoint now) {
   advance_window(now);
   window_latency_ = std::max(window_latency_, latency);
-  min_window_latency_ = std::min(min_window_latency_.value_or(latency), latency);
+  if (!fastest_commit_ || latency < fastest_commit_->latency) {
+    fastest_commit_ = {latency, now};
+  }
 }
 
 void CopyPacer::advance_window(TimePoint now) {
@@ -76,17 +77,17 @@ void CopyPacer::advance_window(TimePoint now) {
   }
   window_end_time_ = now + kLatencyWindow;
   const Duration latency = std::exchange(window_latency_, {});
-  const std::optional<Duration> min_latency = std::exchange(min_window_latency_, {});
+  const std::optional<Commit> fastest = std::exchange(fastest_commit_, {});
   if (!has_copies()) {
     congestion_bytes_per_second_ = slow_start_end_bytes_per_second_ = min_rejoin_bytes_per_second_;
-    congested_window_count_ = 0;
+    queue_detector_ = {};
     lowest_rate_time_.reset();
     tolerated_latency_ = {};
     bytes_per_second_ = get_min_bytes_per_second();
     record_baseline_latency(latency);
     return;
   }
-  update_congestion(min_latency, now);
+  update_congestion(fastest, now);
   const auto limit = find_baseline_latency() + get_priority_factor() * latency_budget_;
   const double factor =
       latency > limit ? std::min(limit / latency, kMaxRateDecreaseFactor) : kRateIncreaseFactor;
@@ -94,26 +95,28 @@ void CopyPacer::advance_window(TimePoint now) {
       std::clamp(bytes_per_second_ * factor, get_min_bytes_per_second(), max_bytes_per_second_);
 }
 
-void CopyPacer::update_congestion(std::optional<Duration> min_latency, TimePoint now) {
+void CopyPacer::update_congestion(std::optional<Commit> fastest, TimePoint now) {
   double& rate = congestion_bytes_per_second_;
   lowest_rate_time_ = rate < kInitialBytesPerSecond / worker_count_
                           ? std::optional(lowest_rate_time_.value_or(now))
                           : std::nullopt;
-  if (min_latency) {
+  const bool had_queue = queue_detector_.has_queue();
+  if (fastest) {
     const Duration limit = std::max(
         find_baseline_latency() + kCongestionBudgetCount * latency_budget_, tolerated_latency_);
-    congested_window_count_ = *min_latency > limit ? congested_window_count_ + 1 : 0;
+    queue_detector_.record_answer(fastest->latency > limit, fastest->end_time - fastest->latency,
+                                  fastest->end_time);
   }
-  if (!min_latency || congested_window_count_ < kMinCongestedWindowCount) {
+  if (!fastest || !queue_detector_.has_queue()) {
     rate *= rate < slow_start_end_bytes_per_second_ && !is_congested() ? kSlowStartFactor
                                                                        : kRateIncreaseFactor;
   } else if (now - lowest_rate_time_.value_or(now) > kMaxQueueDrainTime) {
     // The copy is not the cause, and must still end.
-    tolerated_latency_ = 2 * *min_latency;
+    tolerated_latency_ = 2 * fastest->latency;
     slow_start_end_bytes_per_second_ = min_rejoin_bytes_per_second_;
   } else {
     rate *= kMaxRateDecreaseFactor;
-    if (congested_window_count_ == kMinCongestedWindowCount) {
+    if (!had_queue) {
       slow_start_end_bytes_per_second_ = rate;
     }
   }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "common/queue_detector.h"
 #include "common/settings/replication.h"
 
 namespace tessdb {
@@ -41,9 +42,14 @@ class CopyPacer {
   // the minimum, which may exceed what the link has left.
   void begin_slow_start();
   void record_commit_latency(Duration latency, TimePoint now);
-  [[nodiscard]] bool is_congested() const { return congested_window_count_ > 0; }
+  [[nodiscard]] bool is_congested() const { return queue_detector_.is_last_answer_late(); }
 
  private:
+  struct Commit {
+    Duration latency{};
+    TimePoint end_time;
+  };
+
   std::uint32_t& get_copy_count(CopyKind kind) {
     return copy_counts_[static_cast<std::size_t>(kind)];
   }
@@ -53,8 +59,8 @@ class CopyPacer {
   bool has_copies() {
     return get_copy_count(CopyKind::kRejoin) + get_copy_count(CopyKind::kMove) > 0;
   }
-  // `min_latency` is absent for a window without a commit.
-  void update_congestion(std::optional<Duration> min_latency, TimePoint now);
+  // `fastest` is absent for a window without a commit.
+  void update_congestion(std::optional<Commit> fastest, TimePoint now);
   void record_baseline_latency(Duration latency);
   // Uses the latency of the window that has ended before `now`, if one has.
   void advance_window(TimePoint now);
@@ -69,15 +75,14 @@ class CopyPacer {
   // The minimum rate of a rejoin that applies now. It grows quickly up to the second value.
   double congestion_bytes_per_second_ = min_rejoin_bytes_per_second_;
   double slow_start_end_bytes_per_second_ = min_rejoin_bytes_per_second_;
-  std::uint32_t congested_window_count_ =
-      0;  // Consecutive ones, apart from those without a commit.
+  QueueDetector queue_detector_;               // Gets the fastest commit of each window.
   std::optional<TimePoint> lowest_rate_time_;  // Since then, the rate is near its lowest value.
   Duration tolerated_latency_{};               // Requests have queued that long at the lowest rate.
   std::array<std::uint32_t, 2> copy_counts_{};  // Indexed by CopyKind.
 
   TimePoint window_end_time_;
   Duration window_latency_{};  // The highest in the current window.
-  std::optional<Duration> min_window_latency_;
+  std::optional<Commit> fastest_commit_;
   std::deque<Duration> baseline_latencies_;  // Of the last windows with a commit and no copy.
 };
 

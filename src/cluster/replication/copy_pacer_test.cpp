@@ -67,6 +67,21 @@ TEST_F(CopyPacerTest, PeriodicLargeStatementKeepsTheMinimumRate) {
   }
 }
 
+TEST_F(CopyPacerTest, PausesOfTheWorkerKeepTheMinimumRate) {
+  record_commits(1ms, 1s);
+  CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);
+  for (int count = 0; count < 50; ++count) {
+    // The commits in flight are late, and so are those that have accumulated meanwhile.
+    now_ += 100ms;
+    pacer_.record_commit_latency(100ms, now_);
+    now_ += 15ms;
+    pacer_.record_commit_latency(15ms, now_);
+    now_ += 10ms;
+    record_commits(1ms, 15ms);
+    EXPECT_GE(copy.get_bytes_per_second(now_), min_rate_);
+  }
+}
+
 TEST_F(CopyPacerTest, RateRecoversFromPeriodicQueuesThatTheCopyDoesNotCause) {
   record_commits(1ms, 1s);
   CopyPacer::Registration copy(pacer_, CopyKind::kRejoin);

@@ -15,7 +15,9 @@ constexpr std::uint32_t kMaxReplicaRoundCount = 2;
 // No epoch becomes durable during a promotion. Its requests wait, while those of an offline group
 // fail.
 constexpr Duration kMaxPromotionDuration = 1s;
-constexpr Duration kBacklogSampleInterval = 5s;
+// A node that was paused for that long still gets these rounds.
+constexpr std::uint32_t kMinPromotionRoundCount = 5;
+constexpr Duration kMinBacklogSampleInterval = 5s;
 // The log of a former witness does not grow, so any progress shrinks the backlog that it reports.
 constexpr Lsn kMaxCatchUpSampleCount = 4;
 // The rounds after which a copy replaces the records that no witness delivers.
@@ -46,6 +48,7 @@ LogFetcher::LogFetcher(ReplicationContext& context, PartitionId partition, Repli
       log_(log),
       witnesses_(get_group().list_log_holders()),
       state_(std::min(state, LogState::kBlocked)),
+      start_time_(start_time),
       request_time_(start_time) {
   TESSDB_CHECK(log.is_complete() && !get_group().list_witness_sets().empty());
   sources_ = witnesses_;
@@ -77,7 +80,7 @@ bool LogFetcher::handle_response(Member sender, const FetchResponse& response, T
       response.tail > log_.get_tail() && log_.merge_piece(response.piece, response.commit_lsn);
   // A pause of either process says nothing about the rate, unlike the wait for a paced piece.
   if ((has_changed || response.has_next_piece) &&
-      now - std::exchange(last_transfer_time_, now) > kBacklogSampleInterval / 5) {
+      now - std::exchange(last_transfer_time_, now) > kMinBacklogSampleInterval / 5) {
     backlog_sample_.reset();
   }
   if (has_changed) {
@@ -184,8 +187,35 @@ bool LogFetcher::has_collecting_witness() const {
   });
 }
 
+// A copy discards the log with which this replica could replace its peer, and that peer may be too
+// slow to reach even the minimum rate. So it must promise to take at most half of the time.
+Duration LogFetcher::get_backlog_sample_interval() const {
+  const std::chrono::seconds copy_duration(std::min<std::uint64_t>(
+      log_.get_state().estimate_snapshot_bytes() * context_.node_partition_count /
+          context_.settings.min_copy_bytes_per_second,
+      1h / 1s));
+  return std::max<Duration>(kMinBacklogSampleInterval,
+                            2 * copy_duration / static_cast<int>(kMaxCatchUpSampleCount));
+}
+
+// The group must be offline before the other groups refuse writes.
+Duration LogFetcher::get_max_promotion_duration() const {
+  return std::min(kMaxPromotionDuration, context_.actor.config.durability.max_durable_lag / 2);
+}
+
+bool LogFetcher::is_promotion_overdue(TimePoint now) const {
+  return get_group().is_promoting && contains_member(get_group().live, context_.get_self()) &&
+         round_count_ > kMinPromotionRoundCount && now - start_time_ > get_max_promotion_duration();
+}
+
+bool LogFetcher::lacks_only_proof() const {
+  return get_group().is_witnessed_by_arbitrator() && !tails_.empty() &&
+         std::ranges::all_of(tails_,
+                             [&](const auto& entry) { return entry.second <= log_.get_tail(); });
+}
+
 void LogFetcher::record_progress(Lsn remaining_record_count, TimePoint now) {
-  if (!backlog_sample_ || now >= backlog_sample_->first + kBacklogSampleInterval) {
+  if (!backlog_sample_ || now >= backlog_sample_->first + get_backlog_sample_interval()) {
     is_falling_behind_ = backlog_sample_ && remaining_record_count > backlog_sample_->second -
                                                                          backlog_sample_->second /
                                                                              kMaxCatchUpSampleCount;
@@ -226,11 +256,8 @@ void LogFetcher::update_state() {
                                          : kMaxStalledRoundCount) &&
              std::ranges::any_of(get_group().witnesses, is_exhausted)) {
     state_ = LogState::kBlocked;
-  } else if (state_ == LogState::kFarBehind &&
-             std::ranges::all_of(
-                 tails_, [&](const auto& entry) { return entry.second <= log_.get_tail(); }) &&
-             get_group().is_witnessed_by_arbitrator() && !tails_.empty()) {
-    state_ = LogState::kBehind;  // A restarted arbitrator gives the proof only after the promotion.
+  } else if (state_ == LogState::kFarBehind && lacks_only_proof()) {
+    state_ = LogState::kBehind;
   }
 }
 
@@ -320,6 +347,9 @@ TimePoint LogFetcher::poll(TimePoint now) {
   }
   request_pieces(now);
   if (start_due_round(now)) {
+    if (is_promotion_overdue(now) && !lacks_only_proof()) {
+      state_ = std::max(state_, LogState::kFarBehind);
+    }
     update_state();
     needs_probes_ = true;
   }

@@ -40,7 +40,8 @@ class LogFetcher {
   // witnesses that prove this have installed that term, so they acknowledge no earlier primary.
   [[nodiscard]] bool has_all_commits() const;
   [[nodiscard]] LogState get_state() const { return state_; }
-  // Returns true if, at its recent rate, the backlog would not be gone within 20 s.
+  // Returns true if, at its recent rate, the backlog would not be gone within 20 s, nor within
+  // twice the time of a copy at the minimum rate.
   [[nodiscard]] bool is_falling_behind() const { return is_falling_behind_; }
   // Returns true if no record has arrived for 100 rounds, and not because a witness is silent: each
   // one refuses connections, has restarted without the record, or cannot read it.
@@ -75,6 +76,13 @@ class LogFetcher {
   void send_probes();
   // Returns true if a round was due.
   bool start_due_round(TimePoint now);
+  [[nodiscard]] Duration get_backlog_sample_interval() const;
+  [[nodiscard]] Duration get_max_promotion_duration() const;
+  // Returns true if this node's promotion has lasted too long, whether or not records arrive.
+  [[nodiscard]] bool is_promotion_overdue(TimePoint now) const;
+  // Returns true if only the answer of a restarted arbitrator may be missing, which it gives after
+  // the promotion.
+  [[nodiscard]] bool lacks_only_proof() const;
   void record_progress(Lsn remaining_record_count, TimePoint now);
   void update_state();
 
@@ -86,6 +94,7 @@ class LogFetcher {
   std::map<Member, LogPosition> tails_;
   std::map<NodeId, Holder> holders_;
   LogState state_;
+  TimePoint start_time_;
   TimePoint request_time_;
   std::optional<std::pair<TimePoint, Lsn>> first_progress_;  // With the LSN of the tail.
   std::optional<std::pair<TimePoint, Lsn>> backlog_sample_;  // With the remaining record count.

@@ -30,8 +30,7 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
   if (is_copy) {
     // The first piece shows the state at `start_lsn`, so it precedes every record.
     // It is not paced, and all partitions send theirs at once.
-    constexpr std::size_t kMaxFirstPieceBytes = 4 * kKiB;
-    send_piece(std::min(context.settings.copy_piece_bytes, kMaxFirstPieceBytes), now);
+    send_piece(std::min(context.settings.copy_piece_bytes, LearnerLink::kMinMessageBytes), now);
   }
 }
 
@@ -44,6 +43,36 @@ StreamHeader OutboundStream::add_message(std::size_t byte_count, TimePoint now) 
   in_flight_.push_back(sent_);
   ++header_.sequence;
   return header_;
+}
+
+// A learner may have the uncommitted records in flight, like each member of the ack set. So it
+// keeps pace with the commits whatever the size of the window, which only decides how fast it
+// gains.
+LearnerLink& OutboundStream::update_link() {
+  LearnerLink& link =
+      link_ ? *link_ : link_.emplace(context_.learner_links, follower_, context_.settings);
+  const std::uint64_t log_bytes = get_bytes_in_flight() - get_piece_bytes_in_flight();
+  link.set_bytes_in_flight(log_bytes - std::min(log_bytes, count_uncommitted_bytes()),
+                           get_piece_bytes_in_flight());
+  return link;
+}
+
+bool OutboundStream::send_learner_batch(Barrier barrier, TimePoint now) {
+  const std::uint64_t log_bytes = get_bytes_in_flight() - get_piece_bytes_in_flight();
+  const std::uint64_t uncommitted_bytes = count_uncommitted_bytes();
+  const std::uint64_t exempt_bytes = uncommitted_bytes - std::min(uncommitted_bytes, log_bytes);
+  LearnerLink& link = update_link();
+  const std::uint64_t max_bytes =
+      std::min(exempt_bytes + link.get_log_allowance(now), context_.settings.copy_piece_bytes);
+  if (max_bytes == 0) {
+    return false;
+  }
+  const std::uint64_t previous_bytes = sent_.byte_count;
+  send_batch(max_bytes, barrier, now);
+  if (sent_.byte_count - previous_bytes > exempt_bytes) {
+    link.record_message(sent_.byte_count - previous_bytes - exempt_bytes, now);
+  }
+  return true;
 }
 
 bool OutboundStream::can_send_batch(bool is_required, bool has_sent_batch) const {
@@ -59,8 +88,7 @@ bool OutboundStream::can_send_batch(bool is_required, bool has_sent_batch) const
   // them, so that a high write rate does not use it up.
   const std::uint64_t window_bytes =
       is_required ? settings.uncommitted_log_bytes
-                  : settings.learner_window_bytes +
-                        log_.get_buffer().count_bytes_after(log_.get_commit_lsn());
+                  : settings.learner_window_bytes + count_uncommitted_bytes();
   if (get_bytes_in_flight() >= window_bytes) {
     return false;
   }
@@ -75,21 +103,31 @@ TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePo
   bool has_sent_batch = false;
   while ((sent_.lsn < log_.get_tail().lsn || (is_required && sent_.barrier < barrier)) &&
          can_send_batch(is_required, has_sent_batch) && !has_reached_quota) {
-    send_batch(barrier, now);
+    if (is_required) [[likely]] {
+      send_batch(context_.settings.copy_piece_bytes, barrier, now);
+    } else if (!send_learner_batch(barrier, now)) {
+      break;
+    }
     has_sent_batch = true;
     has_reached_quota =
         !is_required && count_unsent_bytes() + context_.settings.copy_piece_bytes <= backlog_bytes_;
   }
-  backlog_bytes_ = is_required ? 0 : count_unsent_bytes();
-  return std::min(send_probe(now), has_reached_quota ? now : kNever);
+  if (is_required) [[likely]] {
+    backlog_bytes_ = 0;
+    link_.reset();
+    return send_probe(now);
+  }
+  backlog_bytes_ = count_unsent_bytes();
+  const TimePoint send_time = update_link().get_send_time(now);
+  return std::min({send_probe(now), has_reached_quota ? now : kNever,
+                   backlog_bytes_ > 0 || is_copying() ? send_time : kNever});
 }
 
-void OutboundStream::send_batch(Barrier barrier, TimePoint now) {
+void OutboundStream::send_batch(std::size_t max_bytes, Barrier barrier, TimePoint now) {
   const Lsn tail_lsn = log_.get_tail().lsn;
-  const RecordRange range =
-      sent_.lsn < tail_lsn
-          ? log_.get_buffer().read(sent_.lsn, tail_lsn, context_.settings.copy_piece_bytes)
-          : RecordRange{{}, tail_lsn};
+  const RecordRange range = sent_.lsn < tail_lsn
+                                ? log_.get_buffer().read(sent_.lsn, tail_lsn, max_bytes)
+                                : RecordRange{{}, tail_lsn};
   sent_.lsn = range.last_lsn;
   if (sent_.lsn == tail_lsn) {
     sent_.barrier = barrier;
@@ -148,21 +186,22 @@ TimePoint OutboundStream::continue_copy(TimePoint now) {
                                 context_.settings.uncommitted_log_bytes);
   }
   // The log has priority, so a copy accumulates no backlog.
-  if (sent_.lsn < log_.get_tail().lsn ||
+  const std::size_t allowed_bytes =
+      std::min(max_piece_bytes, update_link().get_piece_allowance(now));
+  if (sent_.lsn < log_.get_tail().lsn || allowed_bytes == 0 ||
       !can_send_batch(/*is_required=*/false, /*has_sent_batch=*/false)) {
     return deadline;
   }
   if (unpaced_copy_bytes_ >= max_piece_bytes) {
     unpaced_copy_bytes_ -=
-        std::min<std::uint64_t>(unpaced_copy_bytes_, send_piece(max_piece_bytes, now));
+        std::min<std::uint64_t>(unpaced_copy_bytes_, send_piece(allowed_bytes, now));
     return now;
   }
   if (now < piece_time) {
     return std::min(piece_time, deadline);
   }
   last_piece_bytes_ = send_piece(
-      std::clamp<std::size_t>(bytes_per_second / (1s / kMaxPieceInterval), 1, max_piece_bytes),
-      now);
+      std::clamp<std::size_t>(bytes_per_second / (1s / kMaxPieceInterval), 1, allowed_bytes), now);
   // A late poll shortens the next delay, but no credit accumulates for a burst.
   last_piece_time_ = std::max(piece_time, now - kMaxPieceInterval);
   return now;
@@ -185,7 +224,9 @@ std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) 
   }
   finish_frame(output, frame_offset);
   const std::size_t byte_count = output.size() - piece_offset;
+  sent_.piece_byte_count += byte_count;
   add_message(byte_count, now);
+  update_link().record_message(byte_count, now);
   expected_copy_bytes_ -= std::min<std::uint64_t>(expected_copy_bytes_, byte_count);
   return byte_count;
 }
@@ -200,12 +241,17 @@ std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoi
   if (remaining_count >= in_flight_.size()) {
     return std::nullopt;
   }
+  const std::uint64_t previous_bytes = acked_.byte_count;
   while (in_flight_.size() > remaining_count) {
     acked_ = in_flight_.front();
     in_flight_.pop_front();
   }
   probe_time_ = now + context_.settings.retransmit_interval;
   ack_delay_ = now - acked_.time;
+  if (link_) [[unlikely]] {
+    link_->record_ack(acked_.byte_count - previous_bytes, acked_.time, now);
+    update_link();
+  }
   return ack_delay_;
 }
 
@@ -222,8 +268,8 @@ bool OutboundStream::is_nearly_current(Duration queue_delay, TimePoint now) cons
 bool OutboundStream::is_behind() const {
   const LogBuffer& buffer = log_.get_buffer();
   return acked_.lsn < buffer.get_base().lsn ||
-         buffer.count_bytes_after(acked_.lsn) > context_.settings.learner_window_bytes / 8 +
-                                                    buffer.count_bytes_after(log_.get_commit_lsn());
+         buffer.count_bytes_after(acked_.lsn) >
+             context_.settings.learner_window_bytes / 8 + count_uncommitted_bytes();
 }
 
 }  // namespace tessdb

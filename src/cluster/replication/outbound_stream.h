@@ -18,7 +18,8 @@ class OutboundStream {
 
   // Sends the records that the window allows. A required follower also gets an empty batch if
   // `barrier` is new. Any other follower gets the new records and one piece of its backlog, so that
-  // requests do not wait for a whole window. Returns the time of the next call.
+  // requests do not wait for a whole window, as far as its LearnerLink allows. Returns the time of
+  // the next call.
   TimePoint send_batches(Barrier barrier, bool is_required, TimePoint now);
 
   // Replaces send_batches during a copy. Sends at most one piece, so that a request never waits for
@@ -70,17 +71,28 @@ class OutboundStream {
     Lsn commit_lsn = 0;  // Of the last batch.
     Barrier barrier = 0;
     std::uint64_t byte_count = 0;
+    std::uint64_t piece_byte_count = 0;  // A part of `byte_count`.
     TimePoint time;
   };
 
   [[nodiscard]] std::uint64_t get_bytes_in_flight() const {
     return sent_.byte_count - acked_.byte_count;
   }
+  [[nodiscard]] std::uint64_t get_piece_bytes_in_flight() const {
+    return sent_.piece_byte_count - acked_.piece_byte_count;
+  }
+  [[nodiscard]] std::uint64_t count_uncommitted_bytes() const {
+    return log_.get_buffer().count_bytes_after(log_.get_commit_lsn());
+  }
+  // Creates `link_` if necessary, and tells it the bytes in flight.
+  LearnerLink& update_link();
+  // Returns false, and sends nothing, if the batch must wait for `link_`.
+  bool send_learner_batch(Barrier barrier, TimePoint now);
   [[nodiscard]] bool can_send_batch(bool is_required, bool has_sent_batch) const;
   [[nodiscard]] std::uint64_t count_unsent_bytes() const {
     return log_.get_buffer().count_bytes_after(sent_.lsn);
   }
-  void send_batch(Barrier barrier, TimePoint now);
+  void send_batch(std::size_t max_bytes, Barrier barrier, TimePoint now);
   // Returns the size of the piece.
   std::size_t send_piece(std::size_t target_bytes, TimePoint now);
   // Records a message of `byte_count` bytes as in flight and returns its header.
@@ -94,6 +106,7 @@ class OutboundStream {
   StreamHeader header_;  // Of the last message sent.
   std::unique_ptr<SnapshotCursor> cursor_;
   std::optional<CopyPacer::Registration> copy_;  // Set together with `cursor_`.
+  std::optional<LearnerLink> link_;              // Absent while the follower is required.
   std::uint64_t accepted_bytes_per_second_ = 0;  // Of the last StreamAck.
   std::optional<Lsn> synced_lsn_;                // Of the last one that had it.
   TimePoint last_piece_time_;

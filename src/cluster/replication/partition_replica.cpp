@@ -8,6 +8,9 @@ namespace tessdb {
 
 void PartitionReplica::install_view(TimePoint now) {
   const bool is_new_term = std::exchange(term_, get_group().term) != get_group().term;
+  if (is_live()) {
+    wasted_copy_time_ = {};
+  }
   if (is_new_term) {
     witness_progress_.clear();
   }
@@ -363,7 +366,7 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
     answer_seal_holder(context_, log_, message);
   }
   dispatch_message<SealedLogResponse>(message, [&](const SealedLogResponse& response) {
-    if (!has_stream() && seal_fetcher_.handle_response(response) && follower_) {
+    if (!has_stream() && seal_fetcher_.handle_response(response, now) && follower_) {
       follower_->open_stream();
     }
   });
@@ -540,11 +543,16 @@ void PartitionReplica::record_copy_progress(bool is_start, TimePoint now) {
   constexpr int kMaxIdleIntervalCount = 20;
   if (is_start) {
     const bool is_extensible = fetcher_ && fetcher_->get_state() != LogState::kUnusable;
-    replaced_log_ = {is_extensible, is_extensible && !fetcher_->is_stalled()};
+    replaced_log_ = {is_extensible, is_extensible && !fetcher_->is_stalled(), now};
   }
   if (replaced_log_) {
-    replaced_log_->deadline = now + kMaxIdleIntervalCount * context_.settings.retransmit_interval +
-                              context_.actor.config.durability.epoch_interval;
+    const DurabilitySettings& durability = context_.actor.config.durability;
+    const Duration min_timeout =
+        kMaxIdleIntervalCount * context_.settings.retransmit_interval + durability.epoch_interval;
+    // The more work a false alarm would waste, the longer a pause of the source may be.
+    const Duration wasted_time = wasted_copy_time_ + (now - replaced_log_->start_time);
+    replaced_log_->deadline =
+        now + min_timeout + std::min(wasted_time / 2, durability.max_durable_lag);
   }
 }
 
@@ -563,6 +571,7 @@ TimePoint PartitionReplica::cancel_copy_without_source(TimePoint now) {
   spdlog::info("partition {}: the copy has lost its source; restoring the earlier state",
                partition_);
   clear_role(now);
+  wasted_copy_time_ += now - replaced_log_->start_time;
   replaced_log_.reset();
   expected_end_.reset();
   start_restore(RestoreTarget::kEndOfLog);

@@ -93,6 +93,7 @@ class PartitionReplica {
     bool is_extensible = false;  // A witness may have the records after it.
     // If not, the copy may need a view that replaces the witnesses, because it waits for commits.
     bool has_working_witness = false;
+    TimePoint start_time;
     TimePoint deadline;  // Without a commit until then, the copy has lost its source.
   };
 
@@ -191,6 +192,7 @@ class PartitionReplica {
   SealFetcher seal_fetcher_{context_, partition_, log_};
   LogState fetched_state_ = LogState::kCurrent;  // Of the last fetcher, until a stream starts.
   std::optional<ReplacedLog> replaced_log_;
+  Duration wasted_copy_time_{};  // Of the copies that were cancelled since the replica was live.
 };
 
 }  // namespace tessdb

@@ -5,11 +5,9 @@
 namespace tessdb {
 namespace {
 
-// The window settles where a third of the pieces are late, so the jitter of a busy receiver does
-// not close it.
-constexpr double kWindowIncrease = 0.25;
-constexpr double kWindowDecrease = 0.5;
-constexpr double kMaxWindowPieceCount = 64;
+constexpr std::size_t kMaxPiecesInFlight = 64;
+// One piece in each round trip is enough progress behind a longer queue.
+constexpr int kMaxToleranceBudgetCount = 8;
 constexpr Duration kMaxBurstDuration = 2ms;
 // A replica that gets no piece for seconds gives its fetch up and takes a copy.
 constexpr std::uint64_t kMinBytesPerSecond = 128 * kKiB;
@@ -21,6 +19,19 @@ void advance_time(TimePoint& time, std::size_t byte_count, std::uint64_t bytes_p
 }
 
 }  // namespace
+
+TransferWindow PieceScheduler::make_window() const {
+  const ReplicationSettings& settings = actor_.config.replication;
+  return TransferWindow({.min_bytes = settings.copy_piece_bytes,
+                         .initial_bytes = settings.copy_piece_bytes,
+                         .min_tolerance = settings.copy_latency_budget / 2,
+                         .max_tolerance = kMaxToleranceBudgetCount * settings.copy_latency_budget});
+}
+
+bool PieceScheduler::is_window_open() const {
+  return pieces_.size() < std::min(kMaxPiecesInFlight,
+                                   window_.get_size() / actor_.config.replication.copy_piece_bytes);
+}
 
 void PieceScheduler::add_sender(PartitionId partition, Endpoint receiver, Sender sender) {
   const auto entry = std::ranges::find_if(waiting_, [&](const WaitingSender& other) {
@@ -90,11 +101,11 @@ void PieceScheduler::handle_receipt(const PieceReceipt& receipt, TimePoint now) 
   }
   last_delay_ = now - piece.send_time.value();
   receiver.shortest_delay = std::min(receiver.shortest_delay, last_delay_);
-  if (last_delay_ > receiver.shortest_delay + settings.copy_latency_budget / 2) {
-    window_piece_count_ = std::max(1.0, window_piece_count_ - kWindowDecrease);
-  } else if (static_cast<double>(pieces_.size()) + 2 > window_piece_count_) {
-    window_piece_count_ = std::min(kMaxWindowPieceCount, window_piece_count_ + kWindowIncrease);
-  }
+  window_.record_answer({.send_time = piece.send_time.value(),
+                         .base_delay = receiver.shortest_delay,
+                         .acked_bytes = settings.copy_piece_bytes,
+                         .sent_bytes = (pieces_.size() + 1) * settings.copy_piece_bytes},
+                        now);
 }
 
 TimePoint PieceScheduler::update_pieces(TimePoint now) {
@@ -129,7 +140,7 @@ TimePoint PieceScheduler::poll(TimePoint now) {
     return kNever;
   }
   TimePoint deadline = update_pieces(now);
-  while (!waiting_.empty() && static_cast<double>(pieces_.size() + 1) <= window_piece_count_) {
+  while (!waiting_.empty() && is_window_open()) {
     // Each receiver applies or writes its pieces one at a time.
     const auto get_rank = [&](const WaitingSender& entry) {
       const Receiver& receiver = receivers_[entry.receiver];
@@ -151,7 +162,7 @@ TimePoint PieceScheduler::poll(TimePoint now) {
   if (pieces_.empty() && now >= idle_time_) {
     copy_.reset();
     receivers_.clear();
-    window_piece_count_ = 1;
+    window_ = make_window();
     return kNever;
   }
   return pieces_.empty() ? idle_time_ : deadline;

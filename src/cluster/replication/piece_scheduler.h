@@ -6,12 +6,13 @@
 
 #include "cluster/replication/copy_pacer.h"
 #include "cluster/replication/messages.h"
+#include "common/transfer_window.h"
 
 namespace tessdb {
 
 // Paces the pieces of witness logs that one worker sends, and that no commit waits for. They follow
 // the copy rates of both ends. Those do not know the rate of the link, so all receivers also share
-// a window of pieces, which shrinks as soon as pieces queue. Not thread-safe.
+// a TransferWindow. Not thread-safe.
 class PieceScheduler {
  public:
   using Ticket = std::uint64_t;
@@ -54,6 +55,9 @@ class PieceScheduler {
     TimePoint next_time = TimePoint::min();
   };
 
+  // Each piece counts as copy_piece_bytes.
+  [[nodiscard]] TransferWindow make_window() const;
+  [[nodiscard]] bool is_window_open() const;
   // Returns the worker's rate, and keeps it in effect for a while.
   std::uint64_t get_bytes_per_second(TimePoint now);
   void handle_receipt(const PieceReceipt& receipt, TimePoint now);
@@ -68,7 +72,7 @@ class PieceScheduler {
   std::map<Ticket, Piece> pieces_;
   std::map<Endpoint, Receiver> receivers_;
   Ticket last_ticket_ = actor_.incarnation.value >> 1;
-  double window_piece_count_ = 1;
+  TransferWindow window_ = make_window();
   Duration last_delay_{};
   TimePoint next_time_ = TimePoint::min();
 };

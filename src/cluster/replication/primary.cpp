@@ -265,6 +265,21 @@ bool Primary::has_disk_gap(const OutboundStream& learner) const {
          (learner.get_base_lsn() > durable_lsn || learner.get_synced_lsn() < durable_lsn);
 }
 
+Duration Primary::get_learner_timeout(NodeId learner) const {
+  const MembershipSettings& membership = context_.actor.config.membership;
+  const Duration timeout = context_.settings.learner_timeout;
+  // It outlasts TCP's retransmissions, or the peer could never replace this node.
+  if (context_.learner_hold.has_lossy_link) {
+    return membership.get_quorum_timeout();
+  }
+  // A rejoining node that pauses should stay out. The targets of a move are live, and a move ends
+  // only if they may pause about as long as the failure detector lets them.
+  return context_.get_copy_kind(partition_, learner) == CopyKind::kMove
+             ? compute_backoff(2 * move_stall_count_, timeout,
+                               std::max(timeout, membership.descheduled_worker_timeout), 0)
+             : timeout;
+}
+
 void Primary::require_if_current(OutboundStream& stream, TimePoint now) {
   const Member learner = stream.get_follower();
   // If the arbitrator has failed, the term starts only after the admission has released it.
@@ -288,10 +303,7 @@ void Primary::require_if_current(OutboundStream& stream, TimePoint now) {
     return;
   }
   // The timeout allows for a slow network. It is bounded, because the delay may include a pause.
-  // On a lossy link it outlasts TCP's retransmissions, or the peer could never replace this node.
-  const Duration base_timeout = context_.learner_hold.has_lossy_link
-                                    ? context_.actor.config.membership.get_quorum_timeout()
-                                    : context_.settings.learner_timeout;
+  const Duration base_timeout = get_learner_timeout(learner.node);
   end_relay();
   required_followers_.push_back(learner);
   required_learners_.push_back(
@@ -350,15 +362,26 @@ bool Primary::is_behind_ack_set(const OutboundStream& learner) const {
   return !has_member;
 }
 
+// The last part of the timeout starts only when this worker runs. After its own pause, the batch
+// may just have left, or the acknowledgement may be unread.
+TimePoint Primary::update_learner_deadline(RequiredLearner& learner, const OutboundStream& stream,
+                                           TimePoint now) const {
+  const Duration last_part = context_.settings.learner_timeout / 2;
+  const TimePoint last_part_time =
+      is_behind_ack_set(stream)
+          ? stream.get_ack_deadline(learner.timeout - last_part + estimate_queue_delay(now))
+          : kNever;
+  learner.release_time =
+      now < last_part_time ? kNever : std::min(learner.release_time, now + last_part);
+  return now < last_part_time ? last_part_time : learner.release_time;
+}
+
 TimePoint Primary::check_required_learners(TimePoint now) {
   TimePoint deadline = kNever;
   for (RequiredLearner& learner : required_learners_) {
     const OutboundStream& stream = *find_stream(learner.member);
     learner.is_ready |= stream.get_acked_lsn() >= learner.ready_lsn;
-    if (is_behind_ack_set(stream)) {
-      deadline =
-          std::min(deadline, stream.get_ack_deadline(learner.timeout + estimate_queue_delay(now)));
-    }
+    deadline = std::min(deadline, update_learner_deadline(learner, stream, now));
   }
   if (now >= deadline && !std::exchange(needs_new_term_, true)) {
     context_.count_event("replication_learner_stalls_total",

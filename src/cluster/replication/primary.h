@@ -65,6 +65,7 @@ class Primary final : public PrimaryLog {
     Lsn ready_lsn = 0;  // The tail when the requirement began.
     Duration timeout{};
     bool is_ready = false;
+    TimePoint release_time = kNever;  // Set while its timeout is about to expire.
   };
 
   // The records after `lsn` and the batches after `barrier` wait until the WriteGuard is
@@ -112,6 +113,7 @@ class Primary final : public PrimaryLog {
   // Returns true if a replica's disk lacks records that `learner` or a backup no longer has in
   // memory. After a failure of this node, only the current witnesses could then extend that disk.
   [[nodiscard]] bool has_disk_gap(const OutboundStream& learner) const;
+  [[nodiscard]] Duration get_learner_timeout(NodeId learner) const;
   void require_if_current(OutboundStream& stream, TimePoint now);
   [[nodiscard]] bool is_in_ack_set(Member follower) const {
     return contains_member(group_.live, follower) || is_witness(follower);
@@ -124,6 +126,9 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] Duration estimate_queue_delay(TimePoint now) const;
   // Until this holds, the learner delays no commit, and the ack set's delay may be outdated.
   [[nodiscard]] bool is_behind_ack_set(const OutboundStream& learner) const;
+  // Returns when `learner` counts as stalled, or an earlier time at which to call it again.
+  TimePoint update_learner_deadline(RequiredLearner& learner, const OutboundStream& stream,
+                                    TimePoint now) const;
   TimePoint check_required_learners(TimePoint now);
   // Call it before the required followers or their streams change.
   void end_relay();
@@ -148,7 +153,8 @@ class Primary final : public PrimaryLog {
   std::vector<RequiredLearner> required_learners_;
   bool needs_new_term_ = false;
   bool is_switch_ready_ = false;
-  // The learners of a move that have stalled commits are required again only after a backoff.
+  // The learners of a move that have stalled commits are required again only after a backoff, and
+  // with a longer timeout.
   std::uint32_t move_stall_count_ = 0;
   TimePoint move_retry_time_;
 

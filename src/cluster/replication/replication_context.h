@@ -8,6 +8,7 @@
 #include "cluster/replication/catch_up_throttle.h"
 #include "cluster/replication/copy_pacer.h"
 #include "cluster/replication/inherited_logs.h"
+#include "cluster/replication/learner_link.h"
 #include "cluster/replication/messages.h"
 #include "cluster/replication/piece_scheduler.h"
 #include "common/file_system.h"
@@ -52,6 +53,7 @@ struct ReplicationContext {
   std::vector<TimePoint> poll_times;  // When each replica must be polled, indexed by PartitionId.
   CopyPacer copy_pacer{settings, actor.get_worker_count()};
   PieceScheduler piece_scheduler{actor, copy_pacer};
+  LearnerLink::Registry learner_links;
   CatchUpThrottle catch_up_throttle;
   WriteGuard write_guard{actor};
   InheritedLogs inherited_logs{actor, view};

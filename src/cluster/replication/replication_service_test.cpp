@@ -134,12 +134,13 @@ class ReplicationServiceTest : public testing::Test {
  protected:
   explicit ReplicationServiceTest(
       std::size_t copy_piece_bytes = ReplicationSettings{}.copy_piece_bytes)
-      : simulation_({.topology = Topology::make_uniform({.group_count = 2}),
-                     .replication = {.retained_log_bytes = 1,
-                                     .catch_up_log_bytes = 8 * kKiB,
-                                     .copy_piece_bytes = copy_piece_bytes,
-                                     .learner_window_bytes = 256}},
-                    1) {
+      : ReplicationServiceTest(ReplicationSettings{.retained_log_bytes = 1,
+                                                   .catch_up_log_bytes = 8 * kKiB,
+                                                   .copy_piece_bytes = copy_piece_bytes,
+                                                   .learner_window_bytes = 256}) {}
+  explicit ReplicationServiceTest(const ReplicationSettings& settings)
+      : simulation_(
+            {.topology = Topology::make_uniform({.group_count = 2}), .replication = settings}, 1) {
     view_.topology = simulation_.get_config().topology;
     for (const NodeId node : {kNodeA, kNodeB, kWitness, kSecondWitness}) {
       start_node(node);
@@ -359,6 +360,51 @@ TEST_F(ReplicationServiceTest, ReadyLearnerIsRequiredUntilTheTermChanges) {
   EXPECT_TRUE(get_report(kNodeA).needs_new_term);
   install_next_view({kNodeA});
   EXPECT_TRUE(wait_for_barrier(kNodeA, barrier));
+}
+
+TEST_F(ReplicationServiceTest, PauseOfThePrimaryReleasesNoLearner) {
+  keep_only(kNodeA);
+  install_next_view({kNodeA, kNodeB});
+  ASSERT_TRUE(wait_for_barrier(kNodeA, write_row(kNodeA, 1, 10)));
+  ASSERT_FALSE(get_report(kNodeA).ready_learners.empty());
+
+  // The batch arrives when the pause ends, as if that had preceded its transmission.
+  simulation_.pause_process(kNodeB, 201ms);
+  const Barrier barrier = write_row(kNodeA, 1, 11);
+  run_for(1ms);
+  simulation_.pause_process(kNodeA, 199ms);
+  run_for(100ms);
+  EXPECT_TRUE(wait_for_barrier(kNodeA, barrier));
+  EXPECT_FALSE(get_report(kNodeA).needs_new_term);
+}
+
+class DefaultSettingsReplicationTest : public ReplicationServiceTest {
+ protected:
+  DefaultSettingsReplicationTest() : ReplicationServiceTest(ReplicationSettings{}) {}
+};
+
+TEST_F(DefaultSettingsReplicationTest, BacklogOfALearnerDoesNotDelayCommitsOnASlowLink) {
+  constexpr int kBacklogKibibytes = 4000;
+  suspend_node(kNodeB, kNodeA);
+  simulation_.get_network().block_direction(kNodeA, kNodeB);
+  for (int count = 0; count < kBacklogKibibytes; ++count) {
+    get_log(kNodeA).append_record(RecordType::kEpochClose, std::string(kKiB, 'x'));
+    run_for(50us);
+  }
+  ASSERT_TRUE(wait_for_barrier(kNodeA, write_row(kNodeA, 1, 10)));
+  simulation_.get_network().break_connections(kNodeB);
+  simulation_.get_network().heal_partitions();
+  // The backlog takes 400 ms.
+  simulation_.get_network().get_conditions().host_links[kNodeA].transmission_time_per_byte = 100ns;
+  simulation_.pause_process(kNodeB, 0s);
+  deliver_view(kNodeB);
+  for (int count = 0; get_partition(kNodeB).rows.empty(); ++count) {
+    ASSERT_LT(count, 50);
+    const Barrier barrier = write_row(kNodeA, 2, count);
+    run_for(20ms);
+    ASSERT_GE(get_log(kNodeA).get_confirmed_barrier(), barrier);
+  }
+  EXPECT_EQ(get_partition(kNodeB).copy_count, 0);
 }
 
 TEST_F(ReplicationServiceTest, PrimaryKeepsTheCommittedRecordsThatARequiredLearnerLacks) {

@@ -37,7 +37,7 @@ bool SealFetcher::has_source() const {
           log_.get_commit_lsn() >= find_complete_seal(context_.view, partition_)->base.lsn);
 }
 
-bool SealFetcher::handle_response(const SealedLogResponse& response) {
+bool SealFetcher::handle_response(const SealedLogResponse& response, TimePoint now) {
   if (!can_fetch()) {
     return false;
   }
@@ -49,6 +49,7 @@ bool SealFetcher::handle_response(const SealedLogResponse& response) {
   context_.count_event("replication_sealed_fetches_total",
                        "Log pieces that a replica fetched from the holder of its seal");
   request_time_ = TimePoint::min();
+  response_delay_ = now - std::exchange(first_request_time_, {}).value_or(now);
   was_answered_ = true;
   return true;
 }
@@ -57,13 +58,24 @@ TimePoint SealFetcher::poll(TimePoint now) {
   if (!can_fetch() || log_.is_backlogged()) {
     return kNever;
   }
+  const PartitionSeal& seal = *find_complete_seal(context_.view, partition_);
+  const std::pair source(seal.log, context_.view.get_primary(seal.holder));
+  if (std::exchange(source_, source) != source) {
+    request_time_ = std::min(request_time_, now);
+    first_request_time_.reset();
+    response_delay_ = {};
+  }
   if (now >= request_time_) {
+    constexpr int kMaxIntervalCount = 40;
     was_answered_ &= request_time_ == TimePoint::min();
-    const PartitionSeal& seal = *find_complete_seal(context_.view, partition_);
     context_.send_unless_backlogged(
-        context_.view.get_primary(seal.holder),
-        SealedLogRequest{seal.holder, seal.log, log_.summarize().commit});
-    request_time_ = now + context_.settings.retransmit_interval;
+        source.second, SealedLogRequest{seal.holder, seal.log, log_.summarize().commit});
+    first_request_time_ = first_request_time_.value_or(now);
+    // A repetition on a slow link would add another copy of the piece to its queue.
+    const Duration interval = context_.settings.retransmit_interval;
+    request_time_ =
+        now + std::min(interval + std::max(2 * response_delay_, now - *first_request_time_),
+                       kMaxIntervalCount * interval);
   }
   return request_time_;
 }

@@ -24,7 +24,7 @@ class SealFetcher {
   // record. Before the seal's base, only an answer shows that.
   [[nodiscard]] bool has_source() const;
   // Returns true if `response` changed the log.
-  bool handle_response(const SealedLogResponse& response);
+  bool handle_response(const SealedLogResponse& response, TimePoint now);
   TimePoint poll(TimePoint now);
 
  private:
@@ -33,7 +33,10 @@ class SealFetcher {
   ReplicationContext& context_;
   PartitionId partition_;
   ReplicaLog& log_;
+  std::optional<std::pair<SealedLogId, NodeId>> source_;  // Of the last request.
   TimePoint request_time_ = TimePoint::min();
+  std::optional<TimePoint> first_request_time_;  // For the missing piece.
+  Duration response_delay_{};                    // Of the last piece.
   bool was_answered_ = false;  // The request before the pending one extended the log.
 };
 

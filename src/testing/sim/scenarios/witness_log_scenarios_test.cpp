@@ -545,7 +545,9 @@ TEST_P(WitnessLogScenarioTest, AbsentNodeStartsNoCopyWhileTheWitnessesOfARecover
 TEST_P(WitnessLogScenarioTest, FetchThatFallsBehindAfterARecoveryBecomesACopy) {
   options_.shape.group_count = 1;
   options_.config.durability.checkpoint_interval = 100ms;
+  // One round trip then fetches less than the load writes meanwhile.
   options_.config.replication.copy_piece_bytes = 64;
+  options_.config.replication.learner_window_bytes = 128;
   start_cluster();
   pause_nodes({kA});
   run_for(3500ms);
@@ -570,6 +572,46 @@ TEST_P(WitnessLogScenarioTest, FetchWithSecondsBetweenItsPiecesBecomesACopy) {
     run_for(1205ms);
   }
   EXPECT_GT(get_counter("replication_copies_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, SlowFetchContinuesIfACopyMayTakeLonger) {
+  options_.shape.group_count = 1;
+  options_.config.replication.min_copy_bytes_per_second = 16;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(3s);
+  resume_nodes({kA});
+  for (int count = 0; count < 8; ++count) {
+    pause_witness_stores({kArbitratorId}, 1200ms);
+    run_for(1205ms);
+  }
+  wait_until("the admission", [&] { return is_live(kA); });
+  EXPECT_EQ(get_counter("replication_copies_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, LongCopySurvivesAPauseOfItsSource) {
+  options_.shape.group_count = 1;
+  options_.workload.key_count = 256;
+  options_.config.replication.max_copy_bytes_per_second = 2 * kKiB;
+  start_cluster();
+  pause_nodes({kA});
+  run_for(3s);
+  resume_nodes({kA});
+  for (int count = 0; count < 8 && get_counter("replication_copies_total") == 0; ++count) {
+    pause_witness_stores({kArbitratorId}, 1200ms);
+    run_for(1205ms);
+  }
+  cluster_->set_load(0);
+  run_for(3s);
+  const std::int64_t copy_count = get_counter("replication_copies_total");
+  ASSERT_GT(copy_count, 0);
+  ASSERT_FALSE(is_live(kA));
+  // The arbitrator pauses too, so no view changes the primary.
+  pause_nodes(peers_ + Nodes{kArbitratorId}, 1500ms);
+  run_for(1400ms);
+  EXPECT_EQ(get_simulation().sum_metrics(kA)["restored_bytes_total"], 0);
+  wait_until(
+      "the admission", [&] { return is_live(kA); }, 5min);
 }
 
 TEST_P(WitnessLogScenarioTest, AbsentNodeReplacesItsErasedPeersAfterAClusterStop) {
@@ -881,6 +923,25 @@ TEST_P(WitnessLogScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeHasALongB
   }
   EXPECT_EQ(seal_terms.size(), 1);
   EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
+}
+
+TEST_P(WitnessLogScenarioTest, OtherGroupsKeepWritingWhileAPromotedNodeGetsNoAnswer) {
+  start_cluster();
+  pause_nodes({kA});
+  run_for(1s);
+  Call write = commit_write();
+  intercept_frames<FetchResponse>(FrameAction::kHold, match_receiver(kA));
+  crash_nodes(peers_);
+  resume_nodes({kA});
+  wait_until("the promotion", [&] { return get_view().get_group(kA).is_promoting; });
+  wait_until(
+      "the offline group", [&] { return get_view().get_group(kA).is_offline(); }, 2s);
+  run_for(options_.config.durability.max_durable_lag);
+  commit_steps({{history::StepKind::kInsertItem, remote_key_}}, {.is_durable = true});
+  release_frames();
+  wait_until("the return", [&] { return is_live(kA) && get_view().get_group(kA).has_ack_set(); });
+  run_for(1500ms);  // The client learns the view.
+  EXPECT_EQ(read_field(key_, history::kStamp), write.id);
 }
 
 // The rack of A is absent, so the arbitrator is the only witness.
