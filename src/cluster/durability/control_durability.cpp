@@ -165,12 +165,14 @@ void ControlDurability::report_copies(const View& view, PlacementReport& report,
   for (const PartitionId partition : disk_.counted_copies) {
     report.durable_copies.emplace_back(partition, view.get_group(partition).term);
   }
-  // Other replicas may still be copying, so only a copy that delays the epochs is a problem.
-  if (known_.announced.number <= disk_.closed_epoch.number + kPipelineDepth) {
+  // Other replicas may still be copying, so only a copy that delays the epochs is a problem. Short
+  // pauses of its source and of other nodes can keep it a few epochs behind at all times.
+  if (last_copy_progress_time_ == kNever ||
+      awaited_copy_epoch_.number <= disk_.closed_epoch.number + kPipelineDepth) {
     last_copy_progress_time_ = now;
+    awaited_copy_epoch_ = known_.announced;
   }
-  last_copy_progress_time_ = std::min(last_copy_progress_time_, now);
-  report.has_stalled_copy = now - last_copy_progress_time_ > settings_.disk_timeout / 4;
+  report.has_stalled_copy = now - last_copy_progress_time_ > settings_.disk_timeout / 2;
 }
 
 void ControlDurability::start_generation() {

@@ -126,6 +126,7 @@ class ControlDurability final : public Actor {
   std::uint64_t min_stored_number_ = 0;  // Earlier reports lack a partition that the node owns.
   std::vector<Term> copy_terms_;
   TimePoint last_copy_progress_time_ = kNever;
+  Epoch awaited_copy_epoch_;  // The announced one at that time.
   DiskReport disk_;
   std::vector<Epoch> witnessed_epochs_;  // Of each worker.
   // The last epoch that was closed before the group had witnesses. Only their backfill has it.

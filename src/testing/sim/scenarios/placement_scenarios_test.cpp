@@ -164,6 +164,20 @@ TEST_P(PlacementScenarioTest, MoveSurvivesASuspensionInItsSource) {
   EXPECT_GE(get_counter("partition_moves_total"), 2);
 }
 
+TEST_P(PlacementScenarioTest, MovesSurviveShortPausesOfAllNodes) {
+  options_.shape.partitions_per_worker = 3;
+  options_.config.membership.min_suspicion_timeout = 200ms;
+  start_cluster();
+  const Nodes nodes = add_group() + cluster_->list_group({0}) + witnesses_;
+  Random random(GetParam());
+  for (int step = 0; step < 400 && get_counter("partition_moves_total") < 2 * GetParam(); ++step) {
+    pause_nodes({nodes[step % nodes.size()]}, random.draw_duration({60ms, 150ms}));
+    run_for(70ms);
+  }
+  EXPECT_EQ(get_counter("partition_moves_total"), 2 * GetParam());
+  EXPECT_EQ(get_counter("cancelled_partition_moves_total"), 0);
+}
+
 TEST_P(PlacementScenarioTest, CancelledMovesBackOff) {
   options_.config.replication.max_copy_bytes_per_second = 16 * kKiB;
   start_cluster();
