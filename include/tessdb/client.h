@@ -113,6 +113,7 @@ class Client final : public AsyncClient {
   [[nodiscard]] std::chrono::steady_clock::time_point get_next_poll_time() const;
 
  private:
+  friend class GroupProber;
   friend class OptimisticTransaction;
 
   explicit Client(std::unique_ptr<ClientDriver> driver);

@@ -131,6 +131,7 @@ void ViewTracker::reset_sources() {
   arbitrator_ = Source{kArbitratorId};
   std::erase_if(seed_nodes_, [](NodeId node) { return !get_control_endpoint(node).is_seed(); });
   takeover_deadlines_.clear();
+  echoes_.clear();
   update_sources();
 }
 
@@ -160,7 +161,27 @@ bool ViewTracker::expects_takeover(std::optional<GroupId> group) const {
   });
 }
 
+void ViewTracker::request_echo(NodeId node, std::function<void()> callback) {
+  constexpr std::size_t kMaxEchoCount = 64;
+  const Source* source = find_source(node);
+  if (source != nullptr && context_.now >= source->retry_time &&
+      echoes_[node].size() < kMaxEchoCount) {
+    echoes_[node].push_back({context_.now.time_since_epoch(), std::move(callback)});
+    send_request(*source, includes_epochs_ && source->state != State::kDisconnected);
+  }
+}
+
+void ViewTracker::finish_echoes(NodeId sender, Duration send_time) {
+  if (const auto entry = echoes_.find(sender); entry != echoes_.end()) {
+    for (std::deque<Echo>& echoes = entry->second;
+         !echoes.empty() && echoes.front().send_time <= send_time; echoes.pop_front()) {
+      echoes.front().callback();
+    }
+  }
+}
+
 void ViewTracker::handle_notification(NodeId sender, const EpochNotification& notification) {
+  finish_echoes(sender, notification.request_send_time);
   Source* source = find_source(sender);
   if (source == nullptr || source->state == State::kDisconnected) {
     return;
@@ -196,6 +217,7 @@ void ViewTracker::handle_notification(NodeId sender, const EpochNotification& no
 
 void ViewTracker::handle_link_failure(NodeId node, LinkFailure failure, std::string_view reason) {
   other_site_.handle_link_failure(node);
+  echoes_.erase(node);
   Source* source = find_source(node);
   if (source == nullptr) {
     return;
@@ -244,13 +266,17 @@ bool ViewTracker::is_serving(const Source& source) const {
   return source.state == State::kServing && !is_silent(source);
 }
 
-void ViewTracker::subscribe(Source& source) {
+void ViewTracker::send_request(const Source& source, bool includes_epochs) {
   // A node sends its view only if the number is higher.
   const ViewNumber known_view =
       view_ && !source.serves_earlier_generation ? view_->number : ViewNumber{};
   context_.transport.send(get_control_endpoint(source.node),
-                          SubscribeRequest{known_view, includes_epochs_,
+                          SubscribeRequest{known_view, includes_epochs,
                                            context_.now.time_since_epoch(), /*knows_forks=*/true});
+}
+
+void ViewTracker::subscribe(Source& source) {
+  send_request(source, includes_epochs_);
   source.state = std::max(source.state, State::kConnecting);
   source.request_time = context_.now;
   if (!std::exchange(source.awaits_reply, true)) {
@@ -262,6 +288,7 @@ void ViewTracker::disconnect(Source& source) {
   if (std::exchange(source.state, State::kDisconnected) != State::kDisconnected) {
     if (!context_.log_sources.contains(source.node)) {
       context_.transport.close_link(get_control_endpoint(source.node));
+      echoes_.erase(source.node);
     }
     source.awaits_reply = false;
   }

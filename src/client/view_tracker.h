@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -33,6 +35,9 @@ class ViewTracker {
   bool confirm_view();
   // Asks for an EpochNotification now and, if `includes_epochs`, for each later epoch.
   void request_notification(bool includes_epochs);
+  // Calls `callback` when the control thread of `node` has answered a request that is sent now or
+  // later. Does nothing while many such requests are unanswered. Precondition: there is a view.
+  void request_echo(NodeId node, std::function<void()> callback);
 
   [[nodiscard]] const std::optional<View>& get_view() const { return view_; }
   // Returns true while a replica of the offline `group` catches up, and for a short time after it
@@ -71,6 +76,12 @@ class ViewTracker {
     Status failure{};  // The last link failure, unless the node has answered since.
   };
 
+  struct Echo {
+    Duration send_time{};
+    std::function<void()> callback;
+  };
+
+  void finish_echoes(NodeId sender, Duration send_time);
   [[nodiscard]] bool supersedes_current_view(NodeId sender, const View& view) const;
   void set_sources(const std::vector<NodeId>& nodes);
   void update_sources();
@@ -78,6 +89,7 @@ class ViewTracker {
   Source* find_source(NodeId node);
   [[nodiscard]] bool is_silent(const Source& source) const;
   [[nodiscard]] bool is_serving(const Source& source) const;
+  void send_request(const Source& source, bool includes_epochs);
   void subscribe(Source& source);
   void disconnect(Source& source);
   void check_subscriptions();
@@ -97,6 +109,7 @@ class ViewTracker {
   SiteWatcher other_site_;
   TimePoint site_change_deadline_ = TimePoint::min();
   std::map<GroupId, TimePoint> takeover_deadlines_;
+  std::map<NodeId, std::deque<Echo>> echoes_;
   std::size_t next_source_index_ = 0;
   bool includes_epochs_ = false;
   bool needs_verification_ = false;

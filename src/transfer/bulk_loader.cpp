@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <random>
 
+#include "client/group_prober.h"
 #include "common/errors.h"
+#include "common/thread_cpu_time.h"
 #include "common/topology.h"
 #include "engine/program/import_log_table.h"
 #include "engine/program/time_zone_marker.h"
@@ -24,6 +26,9 @@ constexpr std::size_t kQueuesPerWindowWithoutKeys = 8;
 // A cluster refuses low-priority writes while it is busy or its disks lag.
 constexpr Duration kRefusalTimeout = 120s;
 constexpr Duration kRetryDelay = 20ms;
+
+// Returns the time of a clock that stops while this thread computes, and so reads no answer.
+TimePoint read_wait_clock() { return std::chrono::steady_clock::now() - get_thread_cpu_time(); }
 
 bool is_caused_by_a_row(ErrorCode code) {
   using enum ErrorCode;
@@ -94,7 +99,7 @@ BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::strin
     for (std::size_t index = 0; index < queues_.size(); ++index) {
       queues_[index].group = {static_cast<std::uint16_t>(index / kQueuesPerWindowWithoutKeys)};
     }
-  } else if (!table_.is_reference) {
+  } else if (!table_.is_reference && !table_.unique_keys.empty()) {
     probe_.emplace(make_probe_program(table_));
   }
 }
@@ -230,11 +235,22 @@ void BulkLoader::send_ready_batches() {
 }
 
 bool BulkLoader::try_add_to_window(Queue& queue, LoadWindow& window) {
+  const LinkWindow& links = (*link_windows_)[queue.group];
+  const TimePoint now = read_wait_clock();
+  if (now < links.get_send_time()) {
+    link_ready_time_ = std::min(link_ready_time_, links.get_send_time());
+    return false;
+  }
+  // Each loader has only its share of a link's rate, but a batch crosses the link at the whole
+  // rate.
+  const std::size_t max_batch_size =
+      std::clamp(links.get_max_batch_size(now) * loader_count_, LoadWindow::kMinBatchSize,
+                 window.get_max_batch_size());
   std::deque<RowList>& batches = queue.sealed_batches;
   // The batches of an import's head identify its run, so they must not depend on timing.
   const bool may_split = log_ == nullptr || log_->has_head();
   while (may_split && batches.front().size() > 1 &&
-         batches.front().get_bytes().size() > window.get_max_batch_size()) {
+         batches.front().get_bytes().size() > max_batch_size) {
     prepend_halves(queue, take_first_batch(queue));
   }
   return window.try_add_batch(batches.front().get_bytes().size());
@@ -258,6 +274,7 @@ void BulkLoader::send_first_batch(Queue& queue, LoadWindow& window) {
   const PreparedTransaction& transaction =
       prepare_transaction(batch.size(), has_shifts, log_ != nullptr, values_);
   const std::size_t size = batch.get_bytes().size();
+  probe_links(queue.group, size);
   const bool has_probe = probe_.has_value();
   if (has_probe) {
     send_probe(window, size);
@@ -274,6 +291,14 @@ void BulkLoader::send_first_batch(Queue& queue, LoadWindow& window) {
         }
         handle_result(queue, result);
       });
+}
+
+void BulkLoader::probe_links(GroupId group, std::size_t batch_size) {
+  const LinkWindow::Probe probe =
+      (*link_windows_)[group].record_batch(batch_size, read_wait_clock());
+  GroupProber(client_).probe_group(group, [windows = link_windows_, group, probe](NodeId node) {
+    (*windows)[group].record_answer(node, probe, read_wait_clock());
+  });
 }
 
 // A batch with a unique key commits in all partitions, so it takes as long as the slowest host. A
@@ -401,8 +426,11 @@ void BulkLoader::poll_client(Duration max_wait) {
        !retries_.empty() && retries_.front().first <= now; retries_.pop_front()) {
     ready_queues_.push_back(retries_.front().second);
   }
+  link_ready_time_ = kNever;
   send_ready_batches();
-  client_.poll(max_wait);
+  client_.poll(link_ready_time_ == kNever
+                   ? max_wait
+                   : std::clamp(link_ready_time_ - read_wait_clock(), 0ns, max_wait));
 }
 
 ZoneConditions& BulkLoader::get_zone_conditions() {

@@ -4,10 +4,12 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "common/time.h"
 #include "tessdb/client.h"
 #include "transfer/import_log.h"
+#include "transfer/link_window.h"
 #include "transfer/load_window.h"
 #include "transfer/row_list.h"
 #include "transfer/zone_conditions.h"
@@ -103,6 +105,7 @@ class BulkLoader {
   bool try_add_to_window(Queue& queue, LoadWindow& window);
   // Measures the latency for a batch whose values are in `values_`.
   void send_probe(LoadWindow& window, std::size_t batch_size);
+  void probe_links(GroupId group, std::size_t batch_size);
   void send_first_batch(Queue& queue, LoadWindow& window);
   [[nodiscard]] bool is_retryable(ErrorCode code) const;
   void handle_result(Queue& queue, const TransactionResult& result);
@@ -134,7 +137,11 @@ class BulkLoader {
   std::size_t max_sent_batch_count_ = queues_.size();
   std::size_t loader_count_ = 1;
   std::map<GroupId, LoadWindow> windows_;
-  std::deque<Queue*> ready_queues_;  // They wait for max_sent_batch_count_ or for their window.
+  // The answer to a probe can arrive after the load.
+  std::shared_ptr<std::map<GroupId, LinkWindow>> link_windows_ =
+      std::make_shared<std::map<GroupId, LinkWindow>>();
+  TimePoint link_ready_time_ = kNever;  // When a LinkWindow next lets a ready queue send.
+  std::deque<Queue*> ready_queues_;     // They wait for max_sent_batch_count_ or for their window.
   std::deque<std::pair<TimePoint, Queue*>> retries_;
   // By the first three arguments of prepare_transaction.
   std::map<std::tuple<std::size_t, bool, bool>, PreparedTransaction> transactions_;

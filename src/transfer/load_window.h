@@ -8,8 +8,8 @@
 
 namespace tessdb::transfer {
 
-// Bounds the bytes that one BulkLoader has in flight to one group. Heartbeats wait behind those
-// bytes on a slow link, and the cluster suspends a node whose heartbeats are late.
+// Bounds the bytes that one BulkLoader has in flight to one group. Other requests wait behind those
+// bytes, at the workers and in the replication streams.
 //
 // Each batch yields one latency sample. The window grows while those exceed the lowest one by less
 // than kTargetQueueDelay. It shrinks if several in a row are higher, so a pause costs no

@@ -1,12 +1,12 @@
 #include "benchmarks/in_process/in_process_cluster.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <ctime>
 
 #include "benchmarks/load_generator/open_loop.h"
 #include "client/driver_handle.h"
 #include "cluster/durability/disk_messages.h"
 #include "cluster/node/actor_factory.h"
+#include "common/thread_cpu_time.h"
 #include "protocol/admin_messages.h"
 
 namespace tessdb::bench {
@@ -193,9 +193,7 @@ void InProcessCluster::run_step() {
 }
 
 void InProcessCluster::attribute_usage(ActorCost& cost) {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  const ActorCost usage{time.tv_sec * 1s + time.tv_nsec * 1ns, process_allocation_count};
+  const ActorCost usage{get_thread_cpu_time(), process_allocation_count};
   cost.cpu_time += usage.cpu_time - attributed_usage_.cpu_time;
   cost.allocation_count += usage.allocation_count - attributed_usage_.allocation_count;
   attributed_usage_ = usage;

@@ -1,8 +1,8 @@
 #include "testing/sim_kernel/thread.h"
 
 #include <boost/context/fixedsize_stack.hpp>
-#include <ctime>
 
+#include "common/thread_cpu_time.h"
 #include "protocol/frame_rules.h"
 
 namespace tessdb::sim {
@@ -10,12 +10,6 @@ namespace {
 
 constexpr Duration kDeferredFlushDelay = 10ms;
 constexpr std::size_t kFiberStackBytes = 512 * kKiB;
-
-Duration read_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // Includes those in the segments of channels.
 std::int64_t count_frames(ByteView frames) {
@@ -231,7 +225,7 @@ void Thread::run_iteration() {
     return;
   }
   const bool is_charged = environment_.charges_cpu_time && endpoint_.actor_index < kFirstDiskActor;
-  const Duration initial_cpu_time = is_charged ? read_cpu_time() : Duration();
+  const Duration initial_cpu_time = is_charged ? get_thread_cpu_time() : Duration();
   for (const SocketEvent& event : current_events_) {
     handle_event(event);
   }
@@ -245,7 +239,7 @@ void Thread::run_iteration() {
     return finish_iteration(poll_time);
   }
   postponed_poll_time_ = poll_time;
-  blocked_until_ = environment_.scheduler.get_time() + (read_cpu_time() - initial_cpu_time);
+  blocked_until_ = environment_.scheduler.get_time() + (get_thread_cpu_time() - initial_cpu_time);
   schedule_run(blocked_until_);
 }
 
