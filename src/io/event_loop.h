@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "io/clock.h"
 #include "protocol/actor.h"
 #include "security/credentials.h"
 
@@ -37,7 +38,7 @@ class EventLoop : public Transport {
   [[nodiscard]] virtual std::string get_user_name() const { return {}; }
 
   // Reads the clock whose times the actor receives.
-  [[nodiscard]] virtual TimePoint get_time() const { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] virtual TimePoint get_time() const { return read_clock(); }
 };
 
 // Creates a loop without a listener, whose connections authenticate with `credentials`. The

@@ -17,7 +17,7 @@ constexpr std::int64_t kFullIntervalFrameCount = 4;
 void IdleStrategy::wait_for_input(InputSource& source, TimePoint deadline, Duration max_wait) {
   TimePoint now = read_clock();
   if (next_batch_time_ >= now + kMinSleep) {
-    std::this_thread::sleep_until(next_batch_time_);
+    std::this_thread::sleep_for(next_batch_time_ - now);
     now = read_clock();
   }
   const Duration timeout = std::min(std::max(deadline, now) - now, max_wait);

@@ -6,11 +6,9 @@
 #include <vector>
 
 #include "common/file_descriptor.h"
-#include "common/time.h"
+#include "io/clock.h"
 
 namespace tessdb {
-
-inline TimePoint read_clock() { return std::chrono::steady_clock::now(); }
 
 // An epoll instance. Not thread-safe.
 class Poller {

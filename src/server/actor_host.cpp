@@ -178,7 +178,7 @@ bool ActorHost::stop(Duration timeout) {
   }
   const TimePoint deadline = read_clock() + timeout;
   return std::all_of(threads_.begin(), threads_.end(), [&](const auto& thread) {
-    return thread.wait_until(deadline) == std::future_status::ready;
+    return thread.wait_for(deadline - read_clock()) == std::future_status::ready;
   });
 }
 

@@ -123,6 +123,7 @@ Status wait_for_exit_request(ActorHost& host, const sigset_t& signals) {
 }  // namespace
 
 Status run_server(ClusterConfig config, NodeId node) {
+  include_suspended_time();
   const std::vector<int> allowed_cpus = list_allowed_cpus();
   const ThreadCpus cpus = assign_thread_cpus(config, node, allowed_cpus);
   set_allowed_cpus(cpus.background);  // New threads inherit them.

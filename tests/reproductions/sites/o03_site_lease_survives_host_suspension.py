@@ -4,7 +4,6 @@ The primary's hosts are suspended and cut off, and the standby is promoted. CLOC
 suspension, so the resumed processes still have their leases. Control: the processes pause while
 their clock runs. Needs `cc` for a library that shifts the monotonic clock of each process.
 """
-# Known issue: expected to fail.
 
 import os
 import signal
