@@ -75,14 +75,17 @@ void SequenceAllocator::start_reservation(Sequence& sequence) {
   sequence.reserving.swap(sequence.waiting);
   const std::uint32_t generation = client_.context.latest_epoch.generation;
   ProgramCall& call = client_.scheduler.acquire_call();
-  call.initialize({sequence.reservation,
-                   {count_sequence_values(sequence.reserving), generation,
-                    client_.catalog.is_valid() ? sequence.durable_value.get_view() : ValueView()},
-                   {.schema_version = catalog.get_version()}},
-                  {}, [this, &sequence, generation](const TransactionResult& result) {
-                    result.is_ok() ? handle_reservation(sequence, generation, result)
-                                   : handle_failure(sequence, result.get_status());
-                  });
+  std::vector<Value> parameters{count_sequence_values(sequence.reserving), generation,
+                                client_.catalog.is_valid() ? sequence.durable_value : Value()};
+  if (version == ReservationVersion::kProtocol6) {
+    parameters.emplace_back(estimate_creation_generation(*id));
+  }
+  call.initialize(
+      {sequence.reservation, std::move(parameters), {.schema_version = catalog.get_version()}}, {},
+      [this, &sequence, generation](const TransactionResult& result) {
+        result.is_ok() ? handle_reservation(sequence, generation, result)
+                       : handle_failure(sequence, result.get_status());
+      });
   client_.scheduler.enqueue(call);
 }
 

@@ -37,6 +37,10 @@ Result<TableId> find_sequence(const Catalog& catalog, std::string_view table,
   return definition->sequences->id;
 }
 
+std::uint32_t estimate_creation_generation(TableId sequence) {
+  return sequence.value / kCatalogRecoveryMargin + 1;
+}
+
 Program build_sequence_read(const std::string& table, const std::string& column) {
   Program program;
   program.read(table + std::string(kSequencesSuffix), {column})
@@ -64,7 +68,12 @@ Program build_sequence_reservation(const std::string& table, const std::string& 
   Expression skip = if_else(stored_generation < generation, margin, 0);
   if (version == ReservationVersion::kProtocol6) {
     is_durable = is_durable && parameter(2) <= get_last_value();
-    skip = count_skipped_margins(generation - stored_generation) * margin;
+    // The first reservation is durable before its values are used, so only a leap can lose it.
+    const Expression age = generation - maximum(parameter(3), 1);
+    const Expression generation_count = coalesce(
+        generation - stored_generation,
+        if_else(!row_exists() && age > kGenerationLeap / 2, maximum(age, kGenerationLeap), 0));
+    skip = count_skipped_margins(generation_count) * margin;
   }
   const Expression durable_value = if_else(is_durable, parameter(2), std::nullopt);
   Program program;

@@ -19,6 +19,10 @@ namespace tessdb {
 Result<TableId> find_sequence(const Catalog& catalog, std::string_view table,
                               std::string_view column);
 
+// Table IDs skip kCatalogRecoveryMargin in each generation. The result is one too high for each
+// time that so many IDs were used.
+std::uint32_t estimate_creation_generation(TableId sequence);
+
 // Returns the last reserved value and its generation, or no row if there is none.
 Program build_sequence_read(const std::string& table, const std::string& column);
 
@@ -35,9 +39,10 @@ std::int64_t get_sequence_margin(const Catalog& catalog, std::string_view table,
 enum class ReservationVersion : std::uint8_t { kProtocol5, kProtocol6 };
 
 // The parameters are the number of values, the generation, and null or a value whose reservation is
-// durable. It returns the last reserved value, and the highest durable one that any client has
-// passed. Do not use the values if it has committed in another generation. Nodes recognize its
-// encoding, also from earlier libraries, as the only write of a sequence that INSERT permits.
+// durable. kProtocol6 also takes estimate_creation_generation. It returns the last reserved value,
+// and the highest durable one that any client has passed. Do not use the values if it has committed
+// in another generation. Nodes recognize its encoding, also from earlier libraries, as the only
+// write of a sequence that INSERT permits.
 Program build_sequence_reservation(const std::string& table, const std::string& column,
                                    std::int64_t margin,
                                    ReservationVersion version = ReservationVersion::kProtocol6);

@@ -76,8 +76,8 @@ TEST_P(GrantCheckerTest, SequenceOnlyAdvances) {
                    .primary_key = {"id"}}});
   grant_privileges("call");
   const Program reservation = build_sequence_reservation("call", "id", kSequenceMargins.back());
-  EXPECT_EQ(is_permitted(reservation, {10, 1, {}}), granted_.contains(kInsert));
-  EXPECT_FALSE(is_permitted(reservation, {-10, 1, {}}));
+  EXPECT_EQ(is_permitted(reservation, {10, 1, {}, 1}), granted_.contains(kInsert));
+  EXPECT_FALSE(is_permitted(reservation, {-10, 1, {}, 1}));
   EXPECT_EQ(is_permitted(build_sequence_advance("call", "id"), {1000}), granted_.contains(kUpdate));
 }
 
