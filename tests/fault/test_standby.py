@@ -108,27 +108,45 @@ def test_switchovers_upgrade_both_sites_without_a_failed_request(sites):
 
 
 @pytest.mark.parametrize("loses_primary", [False, True])
-def test_standby_of_the_previous_version_stops_at_the_finalization(sites, loses_primary):
+def test_finalization_is_refused_while_the_standby_has_the_previous_version(sites, loses_primary):
     standby, primary = sites
     restart_with_next_version(primary)
     switch_over(primary)
     version = primary.get_status()["active_version"]
-    primary.run_command("cluster", "finalize")
-    reason = f"the highest version of the consumer is {version}; expected the active version"
-    standby.wait_for_status(
-        lambda status: all(reason in (node["reason"] or "") for node in status["nodes"]),
-        "the refusal of the log reader")
-    assert reason in standby.run_command("standby", "switchover", "--timeout", 1,
-                                         check=False).stderr
+    assert f"the highest version of a process of the standby is {version}" in primary.run_command(
+        "cluster", "finalize", check=False).stderr
+    wait_until_protected(primary)
     assert run_workload(primary, 300, 0.5)["error_count"] == 0
     if loses_primary:
         primary.pause_and_kill_nodes(*primary.process_ids)
         promote_standby(standby)
     else:
         restart_with_next_version(standby)
+        primary.run_command("cluster", "finalize")
         switch_over(standby)
     assert standby.get_status()["active_version"] == version + (not loses_primary)
     verify_database(standby)
+
+
+def test_promotion_repeats_no_value_of_a_sequence_that_the_standby_has_not_seen_used(sites):
+    primary, standby = sites
+
+    def take_value(cluster, table):
+        with open_gateway(cluster) as gateway:
+            gateway.run_psql(f"CREATE TABLE IF NOT EXISTS {table} (id serial PRIMARY KEY)")
+            gateway.run_psql(f"INSERT INTO {table} DEFAULT VALUES")
+            return int(gateway.run_psql(f"SELECT max(id) FROM {table}"))
+
+    with open_gateway(primary) as gateway:
+        gateway.run_psql("CREATE TABLE invoice (id serial PRIMARY KEY)")
+    wait_until_protected(primary)
+    standby.pause_and_kill_nodes(*standby.process_ids)
+    assert take_value(primary, "invoice") == 1
+    primary.pause_and_kill_nodes(*primary.process_ids)
+    standby.start_nodes(*standby.process_ids)
+    promote_standby(standby)
+    assert take_value(standby, "invoice") > 65536
+    assert take_value(standby, "receipt") == 1
 
 
 def test_gateway_follows_a_promotion_with_final_outcomes_and_users(sites):

@@ -480,6 +480,13 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
     if (membership_.get_view()->active_version >= version) {
       return fmt::format("the active version is {}", membership_.get_view()->active_version);
     }
+    // A standby that lacks the version would stop following.
+    if (const ProtocolVersion standby_version = site_.find_standby_version(now);
+        membership_.get_view()->site.has_standby() && standby_version < version) {
+      return has_timed_out(now) || now >= start_time_ + kSiteLeaseDuration
+                 ? Progress(make_standby_error(standby_version, version))
+                 : std::nullopt;
+    }
     if (has_timed_out(now)) {
       return make_error(ErrorCode::kUnavailable, "no view activated version {} within {}", version,
                         describe_timeout());
@@ -489,6 +496,17 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
   }
 
  private:
+  static Status make_standby_error(ProtocolVersion standby_version, ProtocolVersion version) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{}; expected version {} on each; upgrade and start them, or run `tessdb "
+        "standby drop`",
+        standby_version == ProtocolVersion{}
+            ? "a process of the standby does not answer"
+            : fmt::format("the highest version of a process of the standby is {}", standby_version),
+        version);
+  }
+
   [[nodiscard]] Result<ProtocolVersion> find_common_version() const {
     std::map<ProtocolVersion, std::vector<NodeId>> nodes_by_version;
     for (const NodeId node : membership_.get_topology().list_processes()) {

@@ -76,6 +76,8 @@ void PrimarySite::handle_ping(const Message& message, const StandbyPing& ping, E
     lag_meter_.record_protected_epoch(ping.protected_epoch, now);
     epoch_starts_.record_protected_epoch(ping.protected_epoch);
     retained_epoch_ = ping.retained_epoch;
+    standby_version_ = ping.max_version;
+    standby_version_deadline_ = now + kSiteLeaseDuration;
     guard_.record_release(ping.released_term);
     if (ping.lease_start.incarnation == context_.incarnation) {
       const TimePoint deadline = TimePoint(ping.lease_start.time) + kSiteLeaseDuration;
@@ -223,6 +225,7 @@ TimePoint PrimarySite::poll(Epoch announced_epoch, Epoch durable_epoch, TimePoin
     epoch_starts_ = {};
     guard_ = {};
     retained_epoch_ = {};
+    standby_version_ = {};
     next_heartbeat_time_ = now;
   }
   if (site.has_standby()) {

@@ -36,6 +36,10 @@ class PrimarySite {
   }
   [[nodiscard]] Epoch get_protected_epoch() const { return lag_meter_.get_protected_epoch(); }
   [[nodiscard]] std::string_view get_failover_obstacle() const { return guard_.get_obstacle(); }
+  // Returns StandbyPing::max_version, or 0 if the standby is silent.
+  [[nodiscard]] ProtocolVersion find_standby_version(TimePoint now) const {
+    return now < standby_version_deadline_ ? standby_version_ : ProtocolVersion{};
+  }
   [[nodiscard]] RetainLog get_retention(Epoch announced_epoch) const;
   // See SiteReply.
   [[nodiscard]] std::optional<Epoch> get_last_commit_epoch() const;
@@ -72,6 +76,8 @@ class PrimarySite {
   EpochStartTracker epoch_starts_;
   FailoverGuard guard_;
   Epoch retained_epoch_;
+  ProtocolVersion standby_version_;
+  TimePoint standby_version_deadline_ = TimePoint::min();
   bool is_fenced_ = false;
 
   std::optional<SiteChange> requested_change_;

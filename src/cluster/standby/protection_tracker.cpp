@@ -146,6 +146,16 @@ Epoch ProtectionTracker::get_retained_epoch() const {
   return epoch;
 }
 
+ProtocolVersion ProtectionTracker::find_common_version() const {
+  ProtocolVersion version = get_supported_versions().max;
+  for (const NodeId node : description_.topology.list_processes()) {
+    const auto process = processes_.find(node);
+    version = std::min(version, process == processes_.end() ? ProtocolVersion{}
+                                                            : process->second.report.max_version);
+  }
+  return version;
+}
+
 TimePoint ProtectionTracker::get_unfrozen_time() const {
   std::vector<TimePoint> times;
   for (const auto& [node, process] : processes_) {

@@ -33,6 +33,9 @@ class SiteService {
   }
   [[nodiscard]] bool is_fenced() const { return has_view() && primary_.is_fenced(); }
   [[nodiscard]] Epoch get_protected_epoch() const { return primary_.get_protected_epoch(); }
+  [[nodiscard]] ProtocolVersion find_standby_version(TimePoint now) const {
+    return primary_.find_standby_version(now);
+  }
   void fill_status(NodeStatus& status) const;
 
  private:

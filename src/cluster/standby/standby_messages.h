@@ -5,12 +5,16 @@
 
 #include "protocol/actor.h"
 #include "protocol/site_messages.h"
+#include "protocol/version.h"
 
 namespace tessdb {
 
 // A process of a primary with a standby serves only under a lease of this length.
 inline constexpr Duration kSiteLeaseDuration = 2s;
 inline constexpr Duration kSiteHeartbeatInterval = 100ms;
+
+// A standby of release 0.5.0 does not name its version.
+inline constexpr ProtocolVersion kLastUnreportedVersion{5};
 
 // Returns the endpoint under which a standby reaches the control thread of the primary's `node`.
 constexpr Endpoint get_remote_endpoint(NodeId node) {
@@ -59,6 +63,7 @@ struct StandbyReport {
   Epoch watermark;  // It is synced.
   RestorableEpochs restorable;
   FailoverTerm released_term;  // It is synced.
+  ProtocolVersion max_version = kLastUnreportedVersion;
 };
 
 // Supervisor to every process of the primary, as a client with Role::kAdmin.
@@ -73,6 +78,8 @@ struct StandbyPing {
   // A majority of the standby had not started a promotion at this time of the receiver.
   ProcessTime lease_start;
   FailoverTerm released_term;  // By a majority.
+  // The highest version that every process of the standby supports, or 0 until all have reported.
+  ProtocolVersion max_version = kLastUnreportedVersion;
 };
 
 struct StandbyPingReply {

@@ -304,7 +304,8 @@ void StandbyProcess::send_reports() {
                        .is_frozen = state_.vote && state_.vote->is_frozen(),
                        .watermark = saved_vote_.watermark,
                        .restorable = get_restorable_epochs(),
-                       .released_term = saved_vote_.released_term};
+                       .released_term = saved_vote_.released_term,
+                       .max_version = get_supported_versions().max};
   if (state_.description) {
     report.pairing = state_.description->pairing;
     report.primary_view = state_.description->primary_view.number;

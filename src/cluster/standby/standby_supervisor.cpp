@@ -79,7 +79,8 @@ void StandbySupervisor::ping_primary() {
                    .known_view = description_.primary_view.number,
                    .protected_epoch = tracker_.get_protected_epoch(),
                    .retained_epoch = tracker_.get_retained_epoch(),
-                   .released_term = tracker_.find_released_term()};
+                   .released_term = tracker_.find_released_term(),
+                   .max_version = tracker_.find_common_version()};
   const TimePoint unfrozen_time = tracker_.get_unfrozen_time();
   for (const NodeId node : description_.primary_view.topology.list_processes()) {
     PrimaryProcess& process = primary_processes_[get_remote_endpoint(node)];

@@ -3,7 +3,6 @@
 Only the primary is upgraded to the build's `tessdb_next_version`. The finalization succeeds, and
 no later commit becomes protected. Control: the standby is upgraded too.
 """
-# Known issue: expected to fail.
 
 import signal
 
