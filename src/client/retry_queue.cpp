@@ -17,6 +17,7 @@ void RetryQueue::release_after_answer(PartitionId partition) {
 }
 
 void RetryQueue::release_probes(TimePoint now, absl::FunctionRef<bool(RequestId)> is_pending) {
+  replace_ended_probes(now, is_pending);
   if (suspended_.empty() || now < next_probe_time_) {
     return;
   }
@@ -32,6 +33,20 @@ void RetryQueue::release_probes(TimePoint now, absl::FunctionRef<bool(RequestId)
     }
   }
   std::erase_if(suspended_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void RetryQueue::replace_ended_probes(TimePoint now,
+                                      absl::FunctionRef<bool(RequestId)> is_pending) {
+  for (auto& [node, refusing] : refusing_nodes_) {
+    std::deque<Retry>& held_writes = refusing.held_writes;
+    for (; !held_writes.empty() && now >= refusing.probe_time + kMinRefusalDuration;
+         held_writes.pop_front()) {
+      if (is_pending(held_writes.front().second)) {
+        retries_.emplace(TimePoint::min(), held_writes.front().second);
+        refusing.probe_time = now;
+      }
+    }
+  }
 }
 
 void RetryQueue::add_refused_write(NodeId node, Retry retry, TimePoint now) {
@@ -81,8 +96,14 @@ std::optional<RequestId> RetryQueue::take_due_request(TimePoint now) {
 }
 
 TimePoint RetryQueue::get_next_poll_time() const {
-  return std::min(retries_.empty() ? kNever : retries_.top().first,
-                  suspended_.empty() ? kNever : next_probe_time_);
+  TimePoint poll_time = std::min(retries_.empty() ? kNever : retries_.top().first,
+                                 suspended_.empty() ? kNever : next_probe_time_);
+  for (const auto& [node, refusing] : refusing_nodes_) {
+    if (!refusing.held_writes.empty()) {
+      poll_time = std::min(poll_time, refusing.probe_time + kMinRefusalDuration);
+    }
+  }
+  return poll_time;
 }
 
 }  // namespace tessdb

@@ -38,7 +38,8 @@ class RetryQueue {
   void add_retry(Retry retry) { retries_.push(retry); }
   void suspend_retry(PartitionId partition, Retry retry) { suspended_[partition].push_back(retry); }
   void release_after_answer(PartitionId partition);
-  // Releases the next pending request of each partition, if the probe interval has passed.
+  // Releases the next pending request of each partition, if the probe interval has passed. Also
+  // releases a held write of each node whose probe has no successor, as after its timeout.
   void release_probes(TimePoint now, absl::FunctionRef<bool(RequestId)> is_pending);
 
   // Like add_retry for a write that `node` has refused as not serving, but may hold it.
@@ -60,6 +61,7 @@ class RetryQueue {
     std::deque<Retry> held_writes;  // `retries_` has them too.
   };
 
+  void replace_ended_probes(TimePoint now, absl::FunctionRef<bool(RequestId)> is_pending);
   void release_held_writes(NodeId node, absl::FunctionRef<bool(RequestId)> is_pending);
 
   std::map<NodeId, RefusingNode> refusing_nodes_;
