@@ -89,10 +89,9 @@ Status run_archive(const BackupOptions& options) {
   transfer::ArchiveOptions archive = options.archive;
   archive.directory = options.path;
   archive.max_backup_bytes_per_second = options.max_mebibytes_per_second * kMiB;
-  const auto connect = [&](bool waits) {
-    return transfer::connect_consumer(options.config_path, options.client, waits);
-  };
-  return print_archive(transfer::run_archiver(connect, archive), options);
+  TESSDB_ASSIGN_OR_RETURN(
+      client, transfer::connect_consumer(options.config_path, options.client, archive.follows));
+  return print_archive(transfer::run_archiver(*client, archive), options);
 }
 
 bool is_archive_path(const std::string& path) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "client/schema_changer.h"
 #include "common/errors.h"
 #include "engine/program/sequences.h"
 #include "engine/program/staged_table_name.h"
@@ -19,6 +20,7 @@ namespace {
 struct BackupScope {
   const std::vector<std::string>& table_names;
   bool omits_restoring_tables = false;
+  bool includes_staged_tables = false;
   std::set<std::string> omitted_tables{};  // Of the last selection. They are being restored.
 };
 
@@ -37,7 +39,8 @@ Result<SchemaSnapshot> select_tables(Client& client, BackupScope& scope) {
   SchemaSnapshot selection;
   for (std::size_t index = 0; index < schema.tables.size(); ++index) {
     TableSchema& table = schema.tables[index];
-    if (is_staged_table_name(table.name) || (!names.empty() && !names.contains(table.name))) {
+    if ((is_staged_table_name(table.name) && !scope.includes_staged_tables) ||
+        (!names.empty() && !names.contains(table.name))) {
       continue;
     }
     if (table.restore_id != 0 && names.empty() && scope.omits_restoring_tables) {
@@ -166,12 +169,18 @@ Result<BackupManifest> create_backup(Client& client, const std::vector<std::stri
         "the output {} is redirected to a file that is not empty; a backup cannot be appended",
         path);
   }
-  BackupScope scope{table_names, omits_restoring_tables};
+  BackupScope scope{table_names, omits_restoring_tables, !omits_restoring_tables};
+  if (scope.includes_staged_tables) {
+    SchemaChanger::allow_staged_tables(client);
+  }
   BackupManifest manifest;
   const auto write_file = [&](OutputFile& file) {
     BackupWriter writer(make_paced_writer(file, max_bytes_per_second, is_cancelled));
     ProgressPrinter progress("writing the backup", writes_to_stream(path, stderr));
-    TESSDB_RETURN_IF_ERROR(write_snapshot(client, scope, writer, progress));
+    const Status status = write_snapshot(client, scope, writer, progress);
+    // Staged tables that come and go all the time must not fail every attempt.
+    scope.includes_staged_tables &= status.get_code() != ErrorCode::kSchemaChanged;
+    TESSDB_RETURN_IF_ERROR(status);
     manifest = writer.get_manifest();
     TESSDB_RETURN_IF_ERROR(file.flush());
     // A file that fails the verification must not replace the previous backup.

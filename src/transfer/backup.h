@@ -10,7 +10,8 @@ namespace tessdb::transfer {
 // Writes one durable snapshot of `table_names`, or of all tables if it is empty. A regular file is
 // then read back and verified. `max_bytes_per_second` of 0 leaves only the servers' rate limit.
 // Another thread may set `is_cancelled`. Unless `omits_restoring_tables`, the snapshot has the rows
-// that a running restore has loaded, which the later changes of an archive can complete.
+// that a running restore has loaded, and normally those of staged tables. The later changes of an
+// archive can complete both.
 Result<BackupManifest> create_backup(Client& client, const std::vector<std::string>& table_names,
                                      const std::string& path, std::uint64_t max_bytes_per_second,
                                      const std::atomic<bool>* is_cancelled = nullptr,

@@ -8,6 +8,7 @@
 #include "common/errors.h"
 #include "common/user_text.h"
 #include "engine/program/hidden_tables.h"
+#include "engine/program/staged_table_name.h"
 #include "gateway/catalog/column_annotations.h"
 #include "gateway/catalog/sequence_mapping.h"
 #include "gateway/catalog/table_additions.h"
@@ -53,13 +54,14 @@ class RestoreSelector {
 
  private:
   // The commands of 0.3.0 save hidden tables like any other. Their rows refer to the tables of
-  // another cluster. The backups of an archive have the tables that were being restored.
+  // another cluster. The backups of an archive have the tables that were staged or being restored.
   Status choose_names(const NameMap& requested_names) {
     std::set<std::string> restorable_names;
     for (const TableSchema& table : manifest_.tables) {
       if (table.restore_id != 0 && requested_names.empty()) {
         report_omission(table.name, "the table", "it was being restored during the backup");
-      } else if (table.restore_id == 0 && !is_hidden_table(table.name)) {
+      } else if (table.restore_id == 0 && !is_hidden_table(table.name) &&
+                 !is_staged_table_name(table.name)) {
         restorable_names.insert(table.name);
       }
     }

@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from gateway.sessions import open_connection
 from harness.bench import BackgroundLoad, load_workload, verify_database
 from harness.cluster import STABLE_VIEW_SETTINGS, parse_epoch
 from harness.programs import TESSDB, kill_program, run_program, start_program
@@ -177,6 +178,33 @@ def test_damaged_archive_restores_what_is_intact(source, tmp_path):
     assert segment.name in problems and f"backup-{backups[1]['epoch']}" in problems
     source.run_command("restore", directory, "--until", epoch, "--tables", "numbers=copy")
     assert list_rows(source, "copy") == ["1", "2", "id"]
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_damage_before_a_backup_does_not_affect_a_table_that_was_staged(source, tmp_path, ending):
+    directory = tmp_path / "archive"
+    create_numbers(source)
+    insert_number(source, 1)
+    update_archive(source, directory)
+    with open_gateway(source, thread_count=1) as server, open_connection(server) as loader:
+        loader.execute("BEGIN; TRUNCATE numbers")
+        with loader.cursor().copy("COPY numbers FROM STDIN") as copy:
+            copy.write("".join(f"{number}\n" for number in range(10, 5000)))
+        update_archive(source, directory)
+        earlier_files = list(directory.glob("changes-*"))
+        backups = update_archive(source, directory, "--backup-interval", "1ms")["backups"]
+        loader.execute("DELETE FROM numbers WHERE id = 10")
+        loader.execute(ending)
+    insert_number(source, 2)
+    update_archive(source, directory)
+    for path in earlier_files:
+        path.write_bytes(b"damaged")
+    source.run_command("restore", directory, "--until", "latest", "--tables", "numbers=copy")
+    assert list_rows(source, "copy") == list_rows(source, "numbers")
+
+    source.run_command("table", "drop", "numbers")
+    report = source.run_json_command("restore", directory / f"backup-{backups[1]['epoch']}")
+    assert report["row_counts"] == {"numbers": 1}
 
 
 def test_backup_file_of_another_epoch_is_not_used(source, tmp_path):

@@ -42,9 +42,10 @@ struct ArchivedBackup {
   [[nodiscard]] std::string get_file_name() const { return "backup-" + to_string(point.epoch); }
 
   ArchivePoint point;
-  // A restore reads the changes after this epoch, because a backup has no staged table.
+  // The changes after this epoch have all writes of the tables that are staged at `point`.
   Epoch stream_epoch;
-  bool has_file = true;  // Otherwise the cluster had no table.
+  bool has_file = true;                      // Otherwise the cluster had no table.
+  std::vector<std::string> staged_tables{};  // Those of which the file has the rows.
 };
 
 // The points that can be restored without a gap.

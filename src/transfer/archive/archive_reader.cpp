@@ -88,16 +88,22 @@ class ChangeCollector final : public SegmentVisitor {
     return {};
   }
 
-  // The backup has the rows of its tables. The earlier changes matter only for staged tables.
+  // The earlier changes matter only for the staged tables that the backup lacks, and are complete
+  // only if they include the table's creation.
   void pass_backup() {
     if (backup_catalog_) {
       return;
     }
     backup_catalog_ = catalog_;
     for (const auto& [name, table] : catalog_.get_tables()) {
-      if (const auto entry = changes_.find(table->id);
-          entry != changes_.end() && !is_staged_table_name(name)) {
+      const auto entry = changes_.find(table->id);
+      if (entry == changes_.end()) {
+        continue;
+      }
+      if (!is_staged_table_name(name) || std::ranges::count(backup_.staged_tables, name) > 0) {
         entry->second = {};
+      } else if (table->id < first_created_table_) {
+        changes_.erase(entry);
       }
     }
   }
@@ -133,6 +139,9 @@ class ChangeCollector final : public SegmentVisitor {
         keep_changes(table->list_ids().sequences);
       }
     }
+    if (!has_catalog_) {
+      first_created_table_ = catalog.get_next_table_id();
+    }
     catalog_ = catalog;
     has_catalog_ = true;
   }
@@ -142,6 +151,7 @@ class ChangeCollector final : public SegmentVisitor {
   const std::set<std::string>& table_names_;
   Catalog catalog_;
   bool has_catalog_ = false;
+  TableId first_created_table_;
   std::optional<Catalog> backup_catalog_;
   bool is_skipping_ = false;
   ArchivePoint point_;
@@ -329,9 +339,13 @@ Result<ArchivePoint> extract_from_backup(const std::filesystem::path& directory,
                                          const std::set<std::string>& table_names, int output,
                                          bool& is_backup_damaged) {
   const std::set<std::string> all_tables;
-  for (const std::set<std::string>* collected_tables : {&table_names, &all_tables}) {
+  // The files from before the backup are read last, so that their damage affects the fewest points.
+  const std::array attempts = {
+      std::pair(backup.point.epoch, &table_names), std::pair(backup.point.epoch, &all_tables),
+      std::pair(backup.stream_epoch, &table_names), std::pair(backup.stream_epoch, &all_tables)};
+  for (const auto& [start_epoch, collected_tables] : attempts) {
     ChangeCollector collector(backup, target, *collected_tables);
-    TESSDB_RETURN_IF_ERROR(collect_changes(directory, index, backup.stream_epoch, collector));
+    TESSDB_RETURN_IF_ERROR(collect_changes(directory, index, start_epoch, collector));
     if (ftruncate(output, 0) != 0 || lseek(output, 0, SEEK_SET) != 0) {
       return make_system_error("truncate", kOutputName);
     }

@@ -9,6 +9,7 @@
 #include "common/durable_file.h"
 #include "common/errors.h"
 #include "engine/program/hidden_tables.h"
+#include "engine/program/staged_table_name.h"
 #include "transfer/archive/segment_file.h"
 #include "transfer/backup.h"
 #include "transfer/change_pump.h"
@@ -19,17 +20,15 @@ namespace {
 constexpr std::uint64_t kMaxSegmentBytes = kGiB;
 constexpr Duration kBackupRetryDelay = 10s;
 
-// Takes one backup on a thread of its own, so that the stream continues.
+// Takes one backup on a thread of its own, so that the stream continues. It shares the stream's
+// client, which knows the cluster's current nodes and site.
 class RunningBackup {
  public:
-  RunningBackup(const ClientFactory& connect, const ArchiveOptions& options, Epoch stream_epoch)
+  RunningBackup(Client& client, const ArchiveOptions& options, Epoch stream_epoch)
       : stream_epoch_(stream_epoch),
-        result_(std::async(std::launch::async, [this, &connect, &options]() -> Result<Epoch> {
-                  TESSDB_ASSIGN_OR_RETURN(client, connect(/*waits=*/false));
-                  TESSDB_ASSIGN_OR_RETURN(
-                      manifest, create_backup(*client, {}, options.directory / kRunningBackupName,
-                                              options.max_backup_bytes_per_second, &is_cancelled_));
-                  return manifest.epoch;
+        result_(std::async(std::launch::async, [this, &client, &options] {
+                  return create_backup(client, {}, options.directory / kRunningBackupName,
+                                       options.max_backup_bytes_per_second, &is_cancelled_);
                 }).share()) {}
   ~RunningBackup() { is_cancelled_ = true; }
 
@@ -39,28 +38,34 @@ class RunningBackup {
     if (result_.wait_for(0s) != std::future_status::ready) {
       return std::nullopt;
     }
-    const Result<Epoch>& epoch = result_.get();
-    if (!epoch.is_ok()) {
-      return epoch.get_status();
+    const Result<BackupManifest>& manifest = result_.get();
+    if (!manifest.is_ok()) {
+      return manifest.get_status();
     }
-    const auto reached = std::ranges::lower_bound(points_, *epoch, {}, &ArchivePoint::epoch);
+    const auto reached =
+        std::ranges::lower_bound(points_, manifest->epoch, {}, &ArchivePoint::epoch);
     if (reached == points_.end()) {
       return std::nullopt;
     }
-    return ArchivedBackup{{*epoch, reached->microseconds}, stream_epoch_};
+    ArchivedBackup backup{{manifest->epoch, reached->microseconds}, stream_epoch_};
+    for (const TableSchema& table : manifest->tables) {
+      if (is_staged_table_name(table.name)) {
+        backup.staged_tables.push_back(table.name);
+      }
+    }
+    return backup;
   }
 
  private:
   Epoch stream_epoch_;
   std::vector<ArchivePoint> points_;
   std::atomic<bool> is_cancelled_ = false;
-  std::shared_future<Result<Epoch>> result_;  // Its destructor waits for the thread.
+  std::shared_future<Result<BackupManifest>> result_;  // Its destructor waits for the thread.
 };
 
 class Archiver {
  public:
-  Archiver(Client& client, const ClientFactory& connect, const ArchiveOptions& options)
-      : client_(client), connect_(connect), options_(options) {}
+  Archiver(Client& client, const ArchiveOptions& options) : client_(client), options_(options) {}
 
   Result<ArchiveIndex> run_until_finished() {
     TESSDB_RETURN_IF_ERROR(open_directory());
@@ -232,7 +237,7 @@ class Archiver {
       }
       add_backup({point, point.epoch, false});
     } else {
-      backup_.emplace(connect_, options_, batch.resume_point->epoch);
+      backup_.emplace(client_, options_, batch.resume_point->epoch);
     }
     return true;
   }
@@ -299,7 +304,6 @@ class Archiver {
   }
 
   Client& client_;
-  const ClientFactory& connect_;
   const ArchiveOptions& options_;
   FileDescriptor lock_;
   ArchiveIndex index_;
@@ -316,9 +320,8 @@ class Archiver {
 
 }  // namespace
 
-Result<ArchiveIndex> run_archiver(const ClientFactory& connect, const ArchiveOptions& options) {
-  TESSDB_ASSIGN_OR_RETURN(client, connect(options.follows));
-  return Archiver(*client, connect, options).run_until_finished();
+Result<ArchiveIndex> run_archiver(Client& client, const ArchiveOptions& options) {
+  return Archiver(client, options).run_until_finished();
 }
 
 }  // namespace tessdb::transfer

@@ -17,11 +17,8 @@ struct ArchiveOptions {
   bool follows = true;
 };
 
-// Returns a client with Threading::kInternalThread. With `waits`, an outage is no error.
-using ClientFactory = std::function<Result<std::unique_ptr<Client>>(bool waits)>;
-
 // Keeps backups and the changes between them in a directory, until SIGINT or SIGTERM. Returns the
-// last index.
-Result<ArchiveIndex> run_archiver(const ClientFactory& connect, const ArchiveOptions& options);
+// last index. Precondition: `client` has Threading::kInternalThread.
+Result<ArchiveIndex> run_archiver(Client& client, const ArchiveOptions& options);
 
 }  // namespace tessdb::transfer

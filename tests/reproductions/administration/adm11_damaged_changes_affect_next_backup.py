@@ -3,7 +3,6 @@
 A transaction that has truncated another table is open when the second backup starts, and is rolled
 back later. Control: there is no such transaction.
 """
-# Known issue: expected to fail.
 
 import json
 

@@ -2,7 +2,6 @@
 
 The primary's site is lost, and the standby is promoted. Control: the primary keeps running.
 """
-# Known issue: expected to fail.
 
 import json
 import subprocess
