@@ -144,8 +144,9 @@ class AsyncClient {
 
   // Opens one snapshot for all `queries`. It includes every commit acknowledged before this call.
   void open_scan_async(std::vector<ScanQuery> queries, ResultCallback<ScanCursor> callback);
-  // Reads the next page; one call at a time for each scan. A failover, or a pause of
-  // transaction.scan_idle_timeout between calls, fails the scan with kAborted.
+  // Reads the next page; one call at a time for each scan. The restart of all replicas of a
+  // partition, or a pause of transaction.scan_idle_timeout between calls, fails the scan with
+  // kAborted.
   void read_scan_page_async(const ScanCursor& cursor, ResultCallback<ScanPage> callback);
 
   // Retains the changes of `tables`, or of all if it is empty, after the returned epoch. Every

@@ -9,6 +9,6 @@
 - **Remaining:** a view that takes longer than that third, and arrives after the first pages, still aborts the scan. That did not
   happen in 117 scans of three runs on a busy host.
 - **Failed attempt:** never opening a scan while a report is valid. In three runs, 23 of 148 scans then timed out.
-- **Not built:** a scan that survives a switch. Its before images exist only at the old primary, so it would need their replication.
+- **Later:** a scan survives every switch within its group ([SCL1](SCL1.md)), so only the end of a move can still abort it.
 - **Cost:** such a scan opens about 100 ms later while a switch is pending.
 - **Test:** `SwitchGateTest.ScanWithAShortTimeoutOpensInTimeButOnlyAfterTheReadinessHasEnded`.

@@ -41,7 +41,7 @@ struct ClientComponents {
   GroupConfirmer group_confirmer{context, views, router, dispatcher};
   SessionManager sessions{context, views, router};
   CatalogCache catalog{context, dispatcher};
-  ScanManager scans{context, router, dispatcher, catalog};
+  ScanManager scans{context, views, router, dispatcher, catalog};
   ProgramCache programs;
   std::shared_ptr<HintCache> hint_cache;
   HintPrefetcher hint_prefetcher{*hint_cache};

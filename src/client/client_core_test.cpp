@@ -290,7 +290,7 @@ TEST_F(ClientCoreTest, ScanReopensAllPartitionsAtOneEpochAndClosesWithoutACursor
   EXPECT_GT(cursor.value()->get_epoch(), kPassedEpoch);
   run_for(1s);
   EXPECT_EQ(take_messages<CloseScan>().size(), 4);
-  EXPECT_TRUE(take_messages<ScanPageRequest>().empty());
+  EXPECT_TRUE(take_messages<ResumableScanPageRequest>().empty());
   cursor.reset();
   run_for(1s);
   EXPECT_EQ(take_messages<CloseScan>().size(), 4);

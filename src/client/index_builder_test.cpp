@@ -78,9 +78,10 @@ TEST_F(IndexBuilderTest, BuildStartsAgainIfAPromotionDiscardsItsDurableBackfill)
   run_for();
   Buffer rows;
   ResultCodec::append_result(rows, {}, {});
-  for (const auto& request : take_messages<ScanPageRequest>()) {
-    deliver(request.receiver,
-            ScanPageReply{request->header.request_id, {}, true, 0, {rows.get_view()}});
+  for (const auto& request : take_messages<ResumableScanPageRequest>()) {
+    deliver(request.receiver, ResumableScanPageReply{.request_id = request->header.request_id,
+                                                     .is_last = true,
+                                                     .rows = {rows.get_view()}});
   }
   const Epoch protected_epoch = std::exchange(epochs.announced, scan_epoch);
   make_epoch_durable();

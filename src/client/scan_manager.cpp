@@ -5,6 +5,7 @@
 #include "client/program_call.h"
 #include "common/errors.h"
 #include "engine/program/compiled_program.h"
+#include "protocol/version.h"
 
 namespace tessdb {
 namespace {
@@ -23,12 +24,6 @@ struct EncodedQuery {
   bool is_reference = false;
 };
 
-struct BufferedPage {
-  ScanPage page;  // `is_last` refers to the partition.
-  PartitionId partition;
-  std::uint32_t page_index = 0;
-};
-
 Status check_expected_columns(const std::vector<ColumnSchema>& expected, const TableSchema& table) {
   const auto is_same_column = [](const ColumnSchema& left, const ColumnSchema& right) {
     return left.name == right.name && left.get_type() == right.get_type();
@@ -42,7 +37,7 @@ Status check_expected_columns(const std::vector<ColumnSchema>& expected, const T
   return {};
 }
 
-Result<ScanPage> parse_page(const Result<ScanPageReply>& reply,
+Result<ScanPage> parse_page(const Result<ResumableScanPageReply>& reply,
                             const std::vector<std::size_t>& query_indexes) {
   TESSDB_RETURN_IF_ERROR(reply.get_status());
   TESSDB_RETURN_IF_ERROR(reply->status);
@@ -58,7 +53,20 @@ Result<ScanPage> parse_page(const Result<ScanPageReply>& reply,
 
 }  // namespace
 
+struct ScanManager::PageRequest {
+  PartitionId partition;
+  std::uint32_t page_index = 0;
+  std::string token{};
+  TimePoint deadline = kNever;  // Set by its first submission.
+};
+
 struct ScanManager::Scan {
+  struct BufferedPage {
+    ScanPage page;  // `is_last` refers to the partition.
+    PageRequest next_request;
+    Route route;  // Of the last message for that partition.
+  };
+
   [[nodiscard]] std::vector<std::size_t> list_query_indexes(PartitionId partition) const {
     std::vector<std::size_t> indexes;
     for (std::size_t index = 0; index < queries.size(); ++index) {
@@ -73,6 +81,7 @@ struct ScanManager::Scan {
   ScanId id = 0;
   Epoch epoch;
   Status error;
+  bool is_resumable = false;
 
   std::uint64_t arrival_number = 0;
   bool is_opening = false;
@@ -88,6 +97,7 @@ struct ScanManager::Scan {
   std::weak_ptr<const ScanId> cursor;
   std::size_t unfinished_partition_count = 0;
   std::deque<BufferedPage> pages;
+  std::vector<PageRequest> delayed_requests;  // The next poll repeats them.
   Duration page_timeout{};
   ResultCallback<ScanPage> page_callback;
 };
@@ -151,6 +161,7 @@ void ScanManager::open_partitions(const ScanPointer& scan) {
   scan->epoch = context_.latest_epoch;
   scan->epoch.number += ++scan->open_attempt_count;
   scan->needs_reopening = false;
+  scan->is_resumable = views_.get_view().value().active_version >= kVersion6;
   scan->unanswered_open_count = router_.get_partition_count();
   for (PartitionId partition; partition.value < router_.get_partition_count(); ++partition.value) {
     OpenScanRequest request{{}, scan->id, scan->epoch, catalog_.get_catalog().get_version()};
@@ -234,7 +245,7 @@ void ScanManager::request_first_pages(const ScanPointer& scan) {
     } else {
       ++scan->unfinished_partition_count;
       ++scan->missing_first_page_count;
-      request_page(scan, partition, 0);
+      request_page(scan, {partition});
     }
   }
   if (--scan->missing_first_page_count == 0) {
@@ -258,23 +269,59 @@ void ScanManager::finish_opening(const ScanPointer& scan) {
   report_opening(scan, std::move(cursor));
 }
 
-void ScanManager::request_page(const ScanPointer& scan, PartitionId partition,
-                               std::uint32_t page_index) {
+void ScanManager::request_page(const ScanPointer& scan, PageRequest request) {
+  if (request.deadline == kNever) {
+    request.deadline = context_.compute_deadline(scan->page_timeout);
+  }
+  const RequestTarget target{request.partition, request.deadline, Admission::kUnlimited};
+  if (scan->is_resumable) {
+    return dispatcher_.submit_query<ResumableScanPageReply>(
+        target, ResumableScanPageRequest{{}, scan->id, request.page_index, request.token},
+        [this, scan, request](const Result<ResumableScanPageReply>& reply) {
+          handle_page_reply(scan, request, reply);
+        });
+  }
   dispatcher_.submit_query<ScanPageReply>(
-      {partition, context_.compute_deadline(scan->page_timeout), Admission::kUnlimited},
-      ScanPageRequest{{}, scan->id, page_index},
-      [this, scan, partition, page_index](const Result<ScanPageReply>& reply) {
-        if (Result<ScanPage> page = parse_page(reply, scan->list_query_indexes(partition));
-            page.is_ok()) {
-          // A later write may depend on these rows, so it must not get an earlier epoch.
-          context_.last_seen_epoch = std::max(context_.last_seen_epoch, scan->epoch);
-          scan->pages.push_back({std::move(*page), partition, page_index});
-        } else if (scan->error.is_ok()) {
-          scan->error = page.get_status();
+      target, ScanPageRequest{{}, scan->id, request.page_index},
+      [this, scan, request](const Result<ScanPageReply>& reply) {
+        if (!reply.is_ok()) {
+          return handle_page_reply(scan, request, reply.get_status());
         }
-        page_index == 0 && --scan->missing_first_page_count == 0 ? finish_opening(scan)
-                                                                 : deliver_page(scan);
+        handle_page_reply(scan, request,
+                          ResumableScanPageReply{.status = reply->status,
+                                                 .is_last = reply->is_last,
+                                                 .target_index = reply->target_index,
+                                                 .rows = reply->rows});
       });
+}
+
+void ScanManager::handle_page_reply(const ScanPointer& scan, PageRequest request,
+                                    const Result<ResumableScanPageReply>& reply) {
+  // A group that is offline or unreachable for a moment keeps the scan.
+  const bool is_retryable = reply.is_ok()
+                                ? reply->is_retryable
+                                : scan->is_resumable && reply.get_code() == ErrorCode::kUnavailable;
+  if (is_retryable && request.page_index > 0 && !context_.is_closing() &&
+      context_.now + 2 * kCursorCheckInterval < request.deadline) {
+    scan->delayed_requests.push_back(std::move(request));
+    return;
+  }
+  const bool is_first_page = request.page_index == 0;
+  if (Result<ScanPage> page = parse_page(reply, scan->list_query_indexes(request.partition));
+      page.is_ok()) {
+    // A later write may depend on these rows, so it must not get an earlier epoch.
+    context_.last_seen_epoch = std::max(context_.last_seen_epoch, scan->epoch);
+    if (page->is_last && scan->is_resumable) {
+      close_partition(*scan, request.partition);
+    }
+    scan->pages.push_back({std::move(*page),
+                           {request.partition, request.page_index + 1, reply->token},
+                           router_.get_route(request.partition)});
+  } else if (scan->error.is_ok()) {
+    scan->error = page.get_status();
+  }
+  is_first_page && --scan->missing_first_page_count == 0 ? finish_opening(scan)
+                                                         : deliver_page(scan);
 }
 
 void ScanManager::read_page(const ScanCursor& cursor, ResultCallback<ScanPage> callback) {
@@ -299,26 +346,30 @@ void ScanManager::deliver_page(const ScanPointer& scan) {
     close_scan(*scan);
     return callback(scan->error);
   }
-  BufferedPage buffered = std::move(scan->pages.front());
+  Scan::BufferedPage buffered = std::move(scan->pages.front());
   scan->pages.pop_front();
   if (context_.now >= scan->next_extension_time) {
     scan->next_extension_time = context_.now + kScanExtensionInterval;
-    for (const BufferedPage& waiting : scan->pages) {
-      if (const WorkerLink* link = router_.get_route(waiting.partition).link;
-          link != nullptr && !waiting.page.is_last) {
-        context_.transport.send(link->endpoint, ExtendScan{waiting.partition, scan->id},
-                                Urgency::kImmediate);
+    for (const Scan::BufferedPage& waiting : scan->pages) {
+      if (!waiting.page.is_last) {
+        extend_partition(*scan, waiting.next_request.partition);
       }
     }
   }
   if (!buffered.page.is_last) {
-    request_page(scan, buffered.partition, buffered.page_index + 1);
+    request_page(scan, std::move(buffered.next_request));
   } else if (--scan->unfinished_partition_count > 0) {
     buffered.page.is_last = false;
   } else {
     open_scans_.erase(scan->id);
   }
   callback(std::move(buffered.page));
+}
+
+void ScanManager::extend_partition(const Scan& scan, PartitionId partition) {
+  if (const WorkerLink* link = router_.get_route(partition).link) {
+    context_.transport.send(link->endpoint, ExtendScan{partition, scan.id}, Urgency::kImmediate);
+  }
 }
 
 void ScanManager::close_partition(const Scan& scan, PartitionId partition) {
@@ -334,16 +385,31 @@ void ScanManager::close_scan(Scan& scan) {
   open_scans_.erase(scan.id);
 }
 
+void ScanManager::poll_open_scan(const ScanPointer& scan) {
+  // After a new connection or primary, planned switches must learn that the reader still exists.
+  for (Scan::BufferedPage& waiting : scan->pages) {
+    const PartitionId partition = waiting.next_request.partition;
+    const Route& route = router_.get_route(partition);
+    if (std::exchange(waiting.route, route) != route && !waiting.page.is_last) {
+      extend_partition(*scan, partition);
+    }
+  }
+  for (PageRequest& request : std::exchange(scan->delayed_requests, {})) {
+    request_page(scan, std::move(request));
+  }
+}
+
 TimePoint ScanManager::poll() {
   const TimePoint admission_time = poll_waiting_scans();
   if (context_.now < next_poll_time_ && !context_.is_closing()) {
     return std::min(next_poll_time_, admission_time);
   }
-  for (auto entry = open_scans_.begin(); entry != open_scans_.end();) {
-    const ScanPointer scan = (entry++)->second;
+  // A request that fails at once runs a callback, which may end any scan.
+  for (const auto& [scan_id, scan] : std::map(open_scans_)) {
     if (context_.is_closing() || (scan->cursor.expired() && !scan->page_callback)) {
       close_scan(*scan);
     }
+    poll_open_scan(scan);
   }
   next_poll_time_ = open_scans_.empty() ? kNever : context_.now + kCursorCheckInterval;
   return std::min(next_poll_time_, admission_time);

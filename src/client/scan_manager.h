@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/catalog_cache.h"
+#include "protocol/scan_messages.h"
 
 namespace tessdb {
 
@@ -13,17 +14,22 @@ namespace tessdb {
 // order.
 class ScanManager {
  public:
-  ScanManager(ClientContext& context, const Router& router, Dispatcher& dispatcher,
-              CatalogCache& catalog)
-      : context_(context), router_(router), dispatcher_(dispatcher), catalog_(catalog) {}
+  ScanManager(ClientContext& context, const ViewTracker& views, const Router& router,
+              Dispatcher& dispatcher, CatalogCache& catalog)
+      : context_(context),
+        views_(views),
+        router_(router),
+        dispatcher_(dispatcher),
+        catalog_(catalog) {}
 
   void open_scan(const std::vector<ScanQuery>& queries, ResultCallback<ScanCursor> callback);
   void read_page(const ScanCursor& cursor, ResultCallback<ScanPage> callback);
-  // Closes the scans that have no cursor, and opens a waiting one.
+  // Closes the scans that have no cursor, repeats page requests, and opens a waiting scan.
   TimePoint poll();
 
  private:
   struct Scan;
+  struct PageRequest;
   using ScanPointer = std::shared_ptr<Scan>;
 
   void fetch_catalog_and_open(const ScanPointer& scan);
@@ -35,12 +41,17 @@ class ScanManager {
   void report_opening(const ScanPointer& scan, Result<ScanCursor> result);
   void request_first_pages(const ScanPointer& scan);
   void finish_opening(const ScanPointer& scan);
-  void request_page(const ScanPointer& scan, PartitionId partition, std::uint32_t page_index);
+  void request_page(const ScanPointer& scan, PageRequest request);
+  void handle_page_reply(const ScanPointer& scan, PageRequest request,
+                         const Result<ResumableScanPageReply>& reply);
+  void extend_partition(const Scan& scan, PartitionId partition);
+  void poll_open_scan(const ScanPointer& scan);
   void deliver_page(const ScanPointer& scan);
   void close_partition(const Scan& scan, PartitionId partition);
   void close_scan(Scan& scan);
 
   ClientContext& context_;
+  const ViewTracker& views_;
   const Router& router_;
   Dispatcher& dispatcher_;
   CatalogCache& catalog_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/test_cluster.h"
+#include "protocol/scan_messages.h"
 
 namespace tessdb {
 
@@ -20,9 +21,10 @@ class ClientCoreFixture : public testing::Test, public ScriptedCluster {
     run_for();
     Buffer rows;
     ResultCodec::append_result(rows, {}, {});
-    for (const auto& request : take_messages<ScanPageRequest>()) {
-      deliver(request.receiver,
-              ScanPageReply{request->header.request_id, status, false, 0, {rows.get_view()}});
+    for (const auto& request : take_messages<ResumableScanPageRequest>()) {
+      deliver(request.receiver, ResumableScanPageReply{.request_id = request->header.request_id,
+                                                       .status = status,
+                                                       .rows = {rows.get_view()}});
     }
   }
 

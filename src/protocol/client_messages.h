@@ -346,8 +346,9 @@ struct ScanTarget {
 
 // Registers a snapshot at the end of `epoch` in one partition. For a consistent snapshot, open the
 // scan in every partition with the same `epoch`: the last known one plus 2 is a good first choice.
-// Opening `scan_id` again replaces it. A scan ends with its last page, CloseScan, a change of
-// primary or `transaction.scan_idle_timeout` without a request, so keep all partitions busy.
+// Opening `scan_id` again replaces it. A scan ends with its last page, CloseScan or
+// `transaction.scan_idle_timeout` without a request, so keep all partitions busy. A change of
+// primary ends it unless its pages are read with ResumableScanPageRequest.
 struct OpenScanRequest {
   static constexpr MessageType kType = make_message_type(MessageFamily::kClient, 12);
   RequestHeader header;

@@ -76,14 +76,19 @@ def test_restore_refuses_damaged_files_and_existing_tables(cluster, tmp_path):
     assert list(tmp_path.glob("backup.*")) == []
 
 
-def test_backup_restarts_after_a_failover(cluster, tmp_path):
+def test_backup_restarts_after_the_loss_of_all_replicas(cluster, tmp_path):
     load_workload(cluster, 10_000)
     path, log_path = tmp_path / "backup", tmp_path / "log"
     process = start_program(cluster.make_command("backup", path, "--max-rate", 10), log_path)
     cluster.cleanup.callback(kill_program, process)
     wait_until(lambda: any(file.stat().st_size for file in tmp_path.glob("backup.partial-*")),
                "the first block")
-    cluster.kill_nodes(3)
+    process.send_signal(signal.SIGSTOP)
+    for node_id in (3, *cluster.get_peers(3)):
+        cluster.kill_nodes(node_id)
+        cluster.start_nodes(node_id)
+        cluster.wait_until_live()
+    process.send_signal(signal.SIGCONT)
     assert process.wait() == 0
     assert "restarting" in log_path.read_text()
     assert "subscriber: 10000 rows" in run_program([TESSDB, "verify-backup", path]).stdout
@@ -284,6 +289,21 @@ def test_truncation_and_drop_of_small_tables_do_not_restart_a_backup(start_clust
         cluster.run_command("restore", path)
         assert server.run_psql("SELECT count(*), min(name) FROM tariff", "SELECT * FROM scratch"
                                ) == f"2000|{'y' * 500}\n1"
+
+
+def test_truncation_of_a_large_table_does_not_restart_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    path = tmp_path / "output" / "backup"
+    path.parent.mkdir()
+    with open_gateway(cluster) as server:
+        server.run_psql("CREATE TABLE tariff (kind int, id int, data text, PRIMARY KEY (kind, id)) "
+                        "WITH (partition_key = 'kind')", "COPY tariff FROM STDIN",
+                        input="".join(f"0\t{key}\t{'y' * 5000}\n" for key in range(1000)))
+        messages = back_up_beside_statements(cluster, server, path, "TRUNCATE tariff")
+    assert "restarting" not in messages
+    cluster.run_command("table", "drop", "tariff")
+    assert cluster.run_json_command("restore", path, "--tables", "tariff")["row_counts"] == {
+        "tariff": 1000}
 
 
 def test_restore_fails_if_a_table_is_dropped_after_its_comparison(start_cluster, tmp_path):

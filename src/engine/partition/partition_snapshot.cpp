@@ -104,6 +104,7 @@ std::unique_ptr<SnapshotCursor> PartitionState::start_snapshot() {
 }
 
 Status PartitionState::install_piece(ByteView piece) {
+  announce_replacement();
   digest_.reset();
   Decoder decoder(piece);
   const auto kind = decoder.read<PieceKind>();

@@ -133,6 +133,9 @@ void PartitionState::revoke_records() {
   decisions_.revoke_records(irrevocable_lsn_);
   std::erase_if(restore_points_, [&](Lsn lsn) { return lsn > irrevocable_lsn_; });
   set_prepare_table_enabled(is_prepare_table_enabled_);
+  if (write_observer_ != nullptr) {
+    write_observer_->observe_revocation();
+  }
   unconfirmed_removal_lsn_ = 0;
   store_.release_dropped_tables();
 }
@@ -149,6 +152,7 @@ bool PartitionState::has_unfinished_transaction(ByteView records) const {
 
 Status PartitionState::replay_record(const LogRecord& record,
                                      const std::vector<Epoch>& restart_epochs) {
+  announce_replacement();
   const bool is_in_lost_epoch = is_epoch_lost(restart_epochs, epoch_);
   const bool is_valid = dispatch_record(record, [&]<typename Payload>(Payload& payload) {
     if constexpr (requires { payload.commit_epoch; }) {
@@ -177,6 +181,7 @@ Status PartitionState::replay_record(const LogRecord& record,
 }
 
 void PartitionState::clear() {
+  announce_replacement();
   digest_.reset();
   undo_log_ = UndoLog();
   unconfirmed_removal_lsn_ = 0;
@@ -455,12 +460,12 @@ bool PartitionState::apply_catalog_change(ByteView encoded_change, Epoch commit_
   if (!catalog.is_ok()) {
     return false;
   }
-  if (write_observer_ != nullptr) {
-    write_observer_->observe_catalog_change(*catalog, commit_epoch);
-  }
   digest_.reset();
   add_undo_action([this, previous = get_catalog()] { store_.set_catalog(previous); });
   store_.set_catalog(*std::move(catalog));
+  if (write_observer_ != nullptr) {
+    write_observer_->observe_catalog_change(commit_epoch);
+  }
   if (is_revocable_) {
     unconfirmed_removal_lsn_ = position_.lsn;
   } else {

@@ -15,12 +15,17 @@
 
 namespace tessdb {
 
-// Sees each write set and catalog change before it is applied.
+// Sees each change of the rows.
 class WriteObserver {
  public:
   virtual ~WriteObserver() = default;
+  // Called before the write set is applied.
   virtual void observe_write(ByteView write_set, Epoch commit_epoch) = 0;
-  virtual void observe_catalog_change(const Catalog& next, Epoch commit_epoch) = 0;
+  // These two are called after the change.
+  virtual void observe_catalog_change(Epoch commit_epoch) = 0;
+  virtual void observe_revocation() = 0;
+  // Called before each step of a copy or a restore, and before the state is cleared.
+  virtual void observe_replacement() = 0;
 };
 
 // A primary's index of the locks in the slices. It ignores those of `owner`. A conflict is a key
@@ -111,7 +116,7 @@ class PartitionState final : public ReplicatedState {
     outcomes_.limit_reply_growth(small_reply_bytes, large_reply_bytes);
   }
 
-  // `observer` may be null. It is not told about revocations.
+  // `observer` may be null.
   void set_write_observer(WriteObserver* observer) { write_observer_ = observer; }
 
   // Frees a bounded amount of discarded data and digests about `digest_bytes` of rows. Returns true
@@ -174,6 +179,11 @@ class PartitionState final : public ReplicatedState {
   bool apply_write_set(ByteView write_set, Epoch commit_epoch);
   bool apply_catalog_change(ByteView encoded_change, Epoch commit_epoch);
 
+  void announce_replacement() {
+    if (write_observer_ != nullptr) {
+      write_observer_->observe_replacement();
+    }
+  }
   // Keeps `undo` if the current record is revocable.
   template <typename Action>
   void add_undo_action(Action&& undo);

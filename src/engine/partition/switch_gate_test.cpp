@@ -13,7 +13,7 @@ TEST(SwitchGateTest, RefusesNewScansUntilTheOpenOneEnds) {
   ASSERT_TRUE(gate.admit_scan(kTimeout, kStart));
   EXPECT_FALSE(gate.update_readiness(true, kStart));
   EXPECT_FALSE(gate.admit_scan(kTimeout, kStart + 10ms));
-  gate.set_oldest_scan_time(kNever);
+  gate.set_oldest_scan_times(kNever, kNever);
   EXPECT_TRUE(gate.update_readiness(true, kStart + 20ms));
 }
 
@@ -33,7 +33,7 @@ TEST(SwitchGateTest, WithoutAViewAdmitsAScanOnlyAfterItsReportHasExpired) {
   }
   EXPECT_FALSE(gate.admit_scan(kTimeout, now));
   EXPECT_TRUE(gate.admit_scan(kTimeout, now + SwitchGate::kReportLifetime));
-  gate.set_oldest_scan_time(kNever);
+  gate.set_oldest_scan_times(kNever, kNever);
   EXPECT_TRUE(gate.update_readiness(true, now + SwitchGate::kRetryInterval));
 }
 
@@ -59,7 +59,7 @@ TEST(SwitchGateTest, ScanWithAShortTimeoutOpensInTimeButOnlyAfterTheReadinessHas
     ASSERT_FALSE(gate.admit_scan(kDeadline - now, now));
   }
   EXPECT_TRUE(gate.admit_scan(200ms, kStart + 100ms));
-  gate.set_oldest_scan_time(kNever);
+  gate.set_oldest_scan_times(kNever, kNever);
   EXPECT_TRUE(gate.update_readiness(true, kDeadline));
 }
 

@@ -16,6 +16,10 @@ std::size_t get_next_index(std::size_t index) { return (index + 1) % HashIndex::
 // Returns the bit in which the hashes of two sibling segments of `depth` differ.
 std::uint64_t get_sibling_bit(unsigned depth) { return std::uint64_t{1} << (64 - depth); }
 
+std::uint64_t compute_key_hash(ByteView key, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(key.data(), key.size(), seed);
+}
+
 std::string encode_position(std::uint64_t hash) {
   std::string position(sizeof(hash), '\0');
   store_unaligned(position.data(), __builtin_bswap64(hash));
@@ -106,7 +110,7 @@ HashIndex::~HashIndex() {
 }
 
 [[gnu::flatten]] inline std::uint64_t HashIndex::hash_key(ByteView key) const {
-  return XXH3_64bits_withSeed(key.data(), key.size(), seed_);
+  return compute_key_hash(key, seed_);
 }
 
 inline std::size_t HashIndex::get_directory_index(std::uint64_t hash) const {
@@ -199,7 +203,11 @@ void HashIndex::visit_rows(TableCursor& cursor, RowVisitor visit) const {
   cursor.next_position = encode_position(next_hash);
 }
 
-std::string HashIndex::get_position(ByteView key) const { return encode_position(hash_key(key)); }
+std::string HashIndex::get_position(ByteView key) const { return compute_position(key, seed_); }
+
+std::string HashIndex::compute_position(ByteView key, std::uint64_t seed) {
+  return encode_position(compute_key_hash(key, seed));
+}
 
 void HashIndex::create_segment(std::uint64_t hash, unsigned depth) {
   link_segment(new (allocator_.allocate(sizeof(Segment), this)) Segment{hash, depth});

@@ -34,6 +34,9 @@ class HashIndex final : public RowIndex, private BlockOwner {
   Row* remove_row(ByteView key) override;
   void visit_rows(TableCursor& cursor, RowVisitor visit) const override;
   [[nodiscard]] std::string get_position(ByteView key) const override;
+  [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
+  // Returns get_position of an index with `seed`.
+  static std::string compute_position(ByteView key, std::uint64_t seed);
 
   // Precondition: the index is not empty.
   [[nodiscard]] Probe make_probe(ByteView key) const;

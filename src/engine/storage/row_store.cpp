@@ -63,13 +63,14 @@ void RowStore::attach_table(const std::shared_ptr<const Table>& table) {
     return;
   }
   tables_.insert(tables_.begin() + index,
-                 std::make_unique<TableStore>(table, *memory_, hash_seed_, index_bytes_));
+                 std::make_shared<TableStore>(table, *memory_, hash_seed_, index_bytes_));
 }
 
 void RowStore::release_dropped_tables() {
   for (auto& table : tables_) {
     if (table->is_dropped()) {
-      garbage_.push_back(std::move(table));
+      auto& destination = table.use_count() > 1 ? pinned_garbage_ : garbage_;
+      destination.push_back(std::move(table));
     }
   }
   std::erase(tables_, nullptr);
@@ -119,6 +120,14 @@ void RowStore::clear() {
 }
 
 bool RowStore::free_garbage(std::size_t row_limit) {
+  if (!pinned_garbage_.empty()) [[unlikely]] {
+    for (auto& table : pinned_garbage_) {
+      if (table.use_count() == 1) {
+        garbage_.push_back(std::move(table));
+      }
+    }
+    std::erase(pinned_garbage_, nullptr);
+  }
   if (!garbage_.empty()) {
     free_garbage_rows(row_limit);
   }
@@ -186,12 +195,25 @@ std::uint64_t RowStore::get_garbage_bytes() const {
   return bytes;
 }
 
+std::uint64_t RowStore::get_pinned_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& table : pinned_garbage_) {
+    bytes += table->get_logical_bytes();
+  }
+  return bytes;
+}
+
 std::uint64_t RowStore::get_row_count() const {
   std::uint64_t row_count = 0;
   for (const auto& table : tables_) {
     row_count += table->is_dropped() ? 0 : table->get_row_count();
   }
   return row_count;
+}
+
+std::shared_ptr<const TableStore> RowStore::pin_table(TableId id) const {
+  TESSDB_CHECK(find_table(id) != nullptr, "the catalog has no table with ID {}", id);
+  return tables_[find_table_index(id)];
 }
 
 const TableStore* RowStore::find_next_table(TableId id) const {

@@ -31,7 +31,8 @@ class RowStore {
   // Takes time linear in the number of tables. Dropped tables keep their rows, so that setting the
   // previous catalog undoes the call, once all later writes are undone.
   void set_catalog(Catalog catalog);
-  // Hands dropped tables to free_garbage. Call it when no set_catalog can be undone any more.
+  // Hands dropped tables to free_garbage, which waits for the end of their pins. Call it when no
+  // set_catalog can be undone any more.
   void release_dropped_tables();
 
   // The only mutation of rows. Idempotent under replay; writes to unknown tables are skipped.
@@ -62,13 +63,19 @@ class RowStore {
   [[nodiscard]] std::uint64_t get_logical_bytes() const { return logical_bytes_; }
   // Returns the logical size plus the size of the indexes.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return logical_bytes_ + index_bytes_; }
-  // Returns the logical size of the rows that free_garbage has not freed yet.
+  // Returns the logical size of the rows that free_garbage can free.
   [[nodiscard]] std::uint64_t get_garbage_bytes() const;
+  // Returns the logical size of the dropped tables that are pinned.
+  [[nodiscard]] std::uint64_t get_pinned_bytes() const;
   // Includes the rows of hidden tables.
   [[nodiscard]] std::uint64_t get_row_count() const;
 
   // For the cursors and the executor of this component. Null if the catalog has no such table.
   [[nodiscard]] const TableStore* find_table(TableId id) const { return find_mutable_table(id); }
+  // The rows outlast a drop of the table for as long as the result exists, but not an undone
+  // creation or `clear`. Precondition: the catalog has the table, and the store outlives the
+  // result.
+  [[nodiscard]] std::shared_ptr<const TableStore> pin_table(TableId id) const;
   // Returns the table with the lowest ID >= `id`, be it dropped but not released, or null.
   [[nodiscard]] const TableStore* find_next_table(TableId id) const;
 
@@ -105,8 +112,9 @@ class RowStore {
   std::uint64_t index_bytes_ = 0;
   std::vector<TableId> changed_tables_;  // Those that may have work for update_indexes.
   std::shared_ptr<RowMemory> memory_;
-  std::vector<std::unique_ptr<TableStore>> tables_;  // Ordered by ID.
-  std::vector<std::unique_ptr<TableStore>> garbage_;
+  std::vector<std::shared_ptr<TableStore>> tables_;  // Ordered by ID.
+  std::vector<std::shared_ptr<TableStore>> garbage_;
+  std::vector<std::shared_ptr<TableStore>> pinned_garbage_;
   // Tables of the catalog, indexed by the low bits of their IDs. No table has the ID 0.
   std::array<std::pair<TableId, TableStore*>, 32> table_cache_{};
 };

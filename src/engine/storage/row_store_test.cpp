@@ -81,27 +81,57 @@ class RowStoreTest : public testing::Test {
     ASSERT_TRUE(store.apply(entry.write_set, entry.version, nullptr));
   }
 
-  std::unique_ptr<TableScan> open_scan(const std::string& table, std::size_t memory_limit = kGiB) {
+  static std::unique_ptr<TableScan> open_scan(const RowStore& store, const std::string& table,
+                                              std::size_t memory_limit = kGiB) {
     Program program;
     program.scan(table).skip_unless(column("id") % parameter(0) != 0).returning_all_columns();
-    return *TableScan::create(store_, *compile_program(program, store_.get_catalog()),
+    return *TableScan::create(store, *compile_program(program, store.get_catalog()),
                               encode_to_string(ValueView(3)), memory_limit);
+  }
+
+  std::unique_ptr<TableScan> open_scan(const std::string& table, std::size_t memory_limit = kGiB) {
+    return open_scan(store_, table, memory_limit);
+  }
+
+  void omit_later_writes(TableScan& scan, bool has_snapshot_writes = true) {
+    database_.observe_write_set = [=, this, &scan](ByteView write_set) {
+      scan.preserve_rows(write_set, database_.version, has_snapshot_writes);
+    };
+  }
+
+  // Returns the progress after the page.
+  static std::optional<TableScanProgress> read_page(TableScan& scan,
+                                                    std::multiset<std::string>& rows) {
+    Buffer page;
+    std::optional<TableScanProgress> progress = *scan.read_page(page, 4000);
+    ResultSet results;
+    EXPECT_TRUE(results.parse(page.get_view()).is_ok());
+    for (const ResultRow& row : results[0].get_rows()) {
+      rows.insert(encode_to_string(row));
+    }
+    return progress;
   }
 
   static std::multiset<std::string> read_all_pages(TableScan& scan,
                                                    const std::function<void()>& run_between_pages) {
     std::multiset<std::string> rows;
-    for (bool has_more = true; has_more;) {
+    for (std::optional<TableScanProgress> progress(std::in_place); progress;
+         progress = read_page(scan, rows)) {
+      scan.set_progress(*progress);
       run_between_pages();
-      Buffer page;
-      has_more = *scan.read_page(page, 4000);
-      ResultSet results;
-      EXPECT_TRUE(results.parse(page.get_view()).is_ok());
-      for (const ResultRow& row : results[0].get_rows()) {
-        rows.insert(encode_to_string(row));
-      }
     }
     return rows;
+  }
+
+  // Returns a replica of `store_` with another hash order.
+  std::unique_ptr<RowStore> copy_store(std::uint64_t hash_seed) {
+    auto replica = std::make_unique<RowStore>(hash_seed);
+    replica->set_catalog(store_.get_catalog());
+    RowSnapshotCursor cursor(store_);
+    for (Buffer piece; cursor.read_piece(piece, kMiB); piece.clear()) {
+      EXPECT_TRUE(replica->install_piece(piece.get_view()).is_ok());
+    }
+    return replica;
   }
 
   TestDatabase database_;
@@ -195,14 +225,17 @@ TEST_F(RowStoreTest, CursorsEndAlthoughRowsAreAppendedFasterThanTheyAreRead) {
   const auto scan = open_scan("session");
   database_.observe_write_set = [&](ByteView write_set) {
     digest.begin_write(write_set);
-    scan->preserve_rows(write_set);
+    scan->preserve_rows(write_set, database_.version, true);
   };
   std::array has_more{true, true, true};
   const std::array expected{false, false, false};
   for (int step = 0; step < kMaxStepCount && has_more != expected; ++step) {
     Buffer piece, page;
-    has_more = {snapshot.read_piece(piece, 16000), digest.digest_rows(16000),
-                *scan->read_page(page, 4000)};
+    const std::optional<TableScanProgress> progress = *scan->read_page(page, 4000);
+    if (progress) {
+      scan->set_progress(*progress);
+    }
+    has_more = {snapshot.read_piece(piece, 16000), digest.digest_rows(16000), progress.has_value()};
     ASSERT_TRUE(!has_more[0] || copy.install_piece(piece.get_view()).is_ok());
     const std::string write_set = append_rows();
     digest.finish_write(write_set);
@@ -218,7 +251,9 @@ TEST_F(RowStoreTest, ScanShowsItsSnapshotWhileTheIndexGrowsAndShrinks) {
     const auto expected_rows = read_all_pages(*open_scan(table), [] {});
     ASSERT_GT(expected_rows.size(), 500);
     const auto scan = open_scan(table);
-    database_.observe_write_set = [&](ByteView write_set) { scan->preserve_rows(write_set); };
+    omit_later_writes(*scan, false);
+    write_random_rows(300);
+    omit_later_writes(*scan);
     change_catalog(AddColumn{table, {"added", ValueType::kText}});
     int step = 0;
     EXPECT_EQ(read_all_pages(*scan, [&] { write_random_rows(600, step++ % 20 < 10 ? 100 : 0); }),
@@ -246,21 +281,97 @@ TEST_F(RowStoreTest, ScanKeepsOnlyTheOverwrittenColumnsOfWideRows) {
   set_column("profile", std::string(2000, 'x'));
   const auto expected_rows = read_all_pages(*open_scan("wide"), [] {});
   const auto scan = open_scan("wide", std::size_t{kRowCount} * 300);
-  database_.observe_write_set = [&](ByteView write_set) { scan->preserve_rows(write_set); };
+  omit_later_writes(*scan);
   set_column("balance", 1);
   std::string state;
   EXPECT_EQ(read_all_pages(*scan, [&] { set_column("state", state += "s"); }), expected_rows);
 }
 
-TEST_F(RowStoreTest, ScanFailsAtItsMemoryLimitOrAfterADrop) {
-  const auto limited_scan = open_scan("account", 1000);
-  database_.observe_write_set = [&](ByteView write_set) { limited_scan->preserve_rows(write_set); };
+TEST_F(RowStoreTest, ScanFailsAtItsMemoryLimit) {
+  const auto scan = open_scan("account", 1000);
+  omit_later_writes(*scan);
   write_random_rows(100);
   Buffer page;
-  EXPECT_EQ(limited_scan->read_page(page, 1).get_code(), ErrorCode::kOutOfMemory);
-  const auto scan = open_scan("account");
+  EXPECT_EQ(scan->read_page(page, 1).get_code(), ErrorCode::kOutOfMemory);
+}
+
+TEST_F(RowStoreTest, ScanNeedsNoMemoryForRowsThatAreInsertedAfterItsEpoch) {
+  const auto expected_rows = read_all_pages(*open_scan("account"), [] {});
+  const auto scan = open_scan("account", 0);
+  omit_later_writes(*scan);
+  Program insert;
+  Program update;
+  Program erase;
+  for (int id = 10'000; id < 10'300; ++id) {
+    insert.upsert("account", {id}).set("data", Bytes{"first"});
+    update.update("account", {id}).set("data", Bytes{"second"});
+    erase.erase("account", {id});
+  }
+  for (const Program* program : {&insert, &update, &erase, &insert}) {
+    ASSERT_TRUE(database_.commit(*program).is_ok());
+  }
+  ASSERT_TRUE(scan->get_error().is_ok());
+  EXPECT_EQ(read_all_pages(*scan, [] {}), expected_rows);
+}
+
+TEST_F(RowStoreTest, ScanKeepsTheRowsOfADroppedTableUntilItEnds) {
+  const auto expected_rows = read_all_pages(*open_scan("account"), [] {});
+  auto scan = open_scan("account");
+  omit_later_writes(*scan);
+  write_random_rows(500);
+  database_.observe_write_set = nullptr;
   change_catalog(DropTable{"account"});
-  EXPECT_EQ(scan->read_page(page, 1).get_code(), ErrorCode::kSchemaChanged);
+  store_.release_dropped_tables();
+  EXPECT_EQ(scan->check_table_exists().get_code(), ErrorCode::kSchemaChanged);
+  EXPECT_EQ(read_all_pages(*scan, [&] { store_.free_garbage(); }), expected_rows);
+  EXPECT_GT(store_.get_pinned_bytes(), 0);
+  scan.reset();
+  while (store_.free_garbage()) {
+  }
+  EXPECT_EQ(store_.get_pinned_bytes() + store_.get_garbage_bytes(), 0);
+}
+
+TEST_F(RowStoreTest, ReplicasWithDifferentHashOrdersContinueEachOthersScan) {
+  for (const char* table : {"account", "session"}) {
+    const auto expected_rows = read_all_pages(*open_scan(table), [] {});
+    const std::array replicas = {copy_store(10), copy_store(20), copy_store(30)};
+    std::vector<std::unique_ptr<TableScan>> scans;
+    for (const auto& replica : replicas) {
+      scans.push_back(open_scan(*replica, table));
+    }
+    std::multiset<std::string> rows;
+    for (std::optional<TableScanProgress> progress(std::in_place); progress;) {
+      const LogEntry entry = write_random_rows(100, 40);
+      const std::size_t reader_index = random_() % scans.size();
+      for (std::size_t index = 0; index < scans.size(); ++index) {
+        scans[index]->preserve_rows(entry.write_set, entry.version, true);
+        replay_entry(entry, *replicas[index]);
+        if (std::multiset<std::string> lost_rows; index == reader_index || random_() % 2 == 0) {
+          scans[index]->set_progress(*progress);
+          read_page(*scans[index], lost_rows);
+        }
+      }
+      progress = read_page(*scans[reader_index], rows);
+    }
+    EXPECT_EQ(rows, expected_rows);
+  }
+}
+
+TEST_F(RowStoreTest, ReplicaFreesTheImagesOfRowsThatAnotherOneHasReturned) {
+  const std::unique_ptr<RowStore> replica = copy_store(10);
+  const auto reader = open_scan("account");
+  const auto copy = open_scan(*replica, "account");
+  omit_later_writes(*reader);
+  const LogEntry entry = write_random_rows(3000);
+  copy->preserve_rows(entry.write_set, entry.version, true);
+  replay_entry(entry, *replica);
+  const std::size_t initial_bytes = copy->get_image_bytes();
+  std::multiset<std::string> rows;
+  while (const std::optional<TableScanProgress> progress = read_page(*reader, rows)) {
+    reader->set_progress(*progress);
+    copy->set_progress(*progress);
+    EXPECT_LE(copy->get_image_bytes(), reader->get_image_bytes() + initial_bytes / 8);
+  }
 }
 
 TEST_F(RowStoreTest, DigestIgnoresConcurrentWrites) {

@@ -1,12 +1,10 @@
 #include "engine/storage/table_scan.h"
 
-#include <bitset>
-#include <list>
-#include <map>
+#include <cmath>
 
 #include "engine/program/program_errors.h"
 #include "engine/program/result_codec.h"
-#include "engine/storage/table_store.h"
+#include "engine/storage/before_images.h"
 
 namespace tessdb {
 namespace {
@@ -15,8 +13,10 @@ namespace {
 constexpr std::size_t kMaxPageBytes = 4 * kMiB;
 // A row's long strings cost only if they are returned or are operands.
 constexpr std::size_t kBytesPerExaminedRow = 128;
-constexpr std::size_t kPreservedPageBytes = 64 * kKiB;
-constexpr std::size_t kBeforeImageOverhead = 160;
+// The images of rows that another replica has returned are scattered in this replica's order. They
+// are found by this many passes over all images while the other replica reads the table.
+constexpr double kSweepsPerTable = 16;
+constexpr std::size_t kMaxSweptImageCount = 16384;  // For each page.
 
 class TableScanImpl final : public TableScan {
  public:
@@ -25,6 +25,8 @@ class TableScanImpl final : public TableScan {
       : store_(store),
         program_(std::move(program)),
         operation_(program_->operations.front()),
+        table_(store.pin_table(operation_.table->id)),
+        hash_seed_(table_->get_ordered_index() ? 0 : table_->get_hash_index()->get_seed()),
         parameters_(parameters),
         memory_limit_(memory_limit) {}
 
@@ -32,224 +34,233 @@ class TableScanImpl final : public TableScan {
     program_bytes_ = sizeof(*this) + sizeof(CompiledProgram) + sizeof(CompiledOperation) +
                      program_->expressions.count_bytes() + parameters_.size() +
                      program_->parameter_count * sizeof(ValueView);
-    return bound_program_->set_parameters(*program_, parameters_);
+    return bound_program_.set_parameters(*program_, parameters_);
   }
 
-  void preserve_rows(ByteView write_set) override {
-    const TableStore* table = error_.is_ok() ? store_.find_table(operation_.table->id) : nullptr;
+  void preserve_rows(ByteView write_set, RowVersion version, bool has_snapshot_writes) override {
+    if (has_snapshot_writes && max_snapshot_version_ == kUnknownVersion) {
+      max_snapshot_version_ = std::max(table_->get_last_write_version(), version - 1);
+    }
     visit_writes(write_set, [&](const RowWrite& write) {
-      if (table != nullptr && write.table == table->get_id() && error_.is_ok()) {
-        preserve_row(*table, write);
+      if (write.table == table_->get_id() && error_.is_ok()) {
+        preserve_row(write, version);
       }
     });
   }
 
-  std::uint64_t preserve_dropped_table(const Catalog& next, std::uint64_t max_bytes) override {
-    const TableStore* table = error_.is_ok() ? store_.find_table(operation_.table->id) : nullptr;
-    if (table == nullptr || table->get_logical_bytes() + image_bytes_ > max_bytes ||
-        !preserved_pages_.empty() || std::ranges::any_of(next.get_tables(), [&](const auto& entry) {
-          return entry.second->id == table->get_id();
-        })) {
-      return 0;
-    }
-    const std::uint64_t table_bytes = table->get_logical_bytes() + image_bytes_;
-    for (bool has_more_rows = true; has_more_rows && error_.is_ok();) {
-      Buffer page;
-      const Result<bool> result = read_stored_page(page, kPreservedPageBytes);
-      has_more_rows = result.is_ok() && *result;
-      preserved_bytes_ += preserved_pages_.emplace_back(page.get_view()).size();
-      if (preserved_bytes_ > 2 * max_bytes + kPreservedPageBytes) {  // Of computed values.
-        error_ = make_dropped_table_error();
-      }
-    }
-    if (!error_.is_ok()) {
-      set_error(error_);
-    }
-    return table_bytes;
-  }
-
-  [[nodiscard]] std::size_t get_image_bytes() const override {
-    return error_.is_ok() ? image_bytes_ + preserved_bytes_ : 0;
-  }
+  [[nodiscard]] std::size_t get_image_bytes() const override { return image_bytes_; }
 
   [[nodiscard]] std::size_t get_program_bytes() const override { return program_bytes_; }
 
-  void set_error(Status error) override {
-    error_ = std::move(error);
-    program_bytes_ = 0;
-    bound_program_.reset();
-    program_.reset();
-    std::string().swap(parameters_);
-    before_images_.clear();
-    preserved_pages_.clear();
+  [[nodiscard]] const Status& get_error() const override { return error_; }
+
+  [[nodiscard]] Status check_table_exists() const override {
+    return table_->is_dropped() ? make_error(ErrorCode::kSchemaChanged,
+                                             "table '{}' was dropped or truncated during the scan",
+                                             operation_.table->schema.name)
+                                : Status();
   }
 
-  Result<bool> read_page(Buffer& output, std::size_t target_bytes) override {
-    TESSDB_RETURN_IF_ERROR(error_);
-    if (preserved_pages_.empty()) {
-      return read_stored_page(output, target_bytes);
-    }
-    output.append(preserved_pages_.front());
-    preserved_bytes_ -= preserved_pages_.front().size();
-    preserved_pages_.pop_front();
-    return !preserved_pages_.empty();
-  }
-
- private:
-  [[nodiscard]] Status make_dropped_table_error() const {
-    return make_error(ErrorCode::kSchemaChanged,
-                      "table '{}' was dropped or truncated during the scan",
-                      operation_.table->schema.name);
-  }
-
-  Result<bool> read_stored_page(Buffer& output, std::size_t target_bytes) {
-    const TableStore* table = store_.find_table(operation_.table->id);
-    if (table == nullptr) {
-      return make_dropped_table_error();
-    }
+  Result<std::optional<TableScanProgress>> read_page(Buffer& output,
+                                                     std::size_t target_bytes) override {
     page_ = {0, static_cast<std::uint32_t>(operation_.returned_values.size())};
     values_.clear();
     examined_bytes_ = 0;
     target_bytes_ = std::clamp<std::size_t>(target_bytes, 1, kMaxPageBytes);
-    examine_passed_images(*table);
-    if (has_capacity()) {
-      examine_stored_rows(*table);
-      examine_passed_images(*table);
+    TableScanProgress next = progress_;
+    auto own = std::ranges::find(next.cursors, hash_seed_, &OrderCursor::hash_seed);
+    if (own == next.cursors.end()) {
+      own = next.cursors.insert(own, {hash_seed_, create_cursor()});
     }
+    const std::optional<std::string> next_position = examine_rows(own->cursor);
     TESSDB_RETURN_IF_ERROR(error_);
     ResultCodec::append_result(output, page_, values_.get_view());
-    return !cursor_.is_finished || !before_images_.empty();
-  }
-
-  struct BeforeImage {
-    RowVersion version = 0;
-    std::string body;  // Empty if the row was absent.
-    // `body` has only the ColumnWrites that turn the stored row into the one of the snapshot.
-    bool is_partial = false;
-  };
-  using ImageKey = std::pair<std::string, std::string>;  // The row's position and key.
-
-  static ImageKey make_image_key(const TableStore& table, ByteView key) {
-    return {table.get_index().get_position(key), std::string(key)};
-  }
-
-  static std::size_t get_image_size(const ImageKey& key, const BeforeImage& image) {
-    return kBeforeImageOverhead + key.first.size() + key.second.size() + image.body.size();
-  }
-
-  template <typename Visitor>
-  static void visit_column_writes(ByteView payload, const Visitor& visit) {
-    for (Decoder decoder(payload); !decoder.get_remainder().empty();) {
-      visit(decoder.read<ColumnWrite>());
+    if (!next_position) {
+      return std::optional<TableScanProgress>();
     }
+    own->cursor.next_position = *next_position;
+    return std::optional(std::move(next));
   }
 
-  // Adds the stored values of the columns that the update `payload` is the first to overwrite.
-  static void extend_image(const RowLayout& layout, const Row& row, ByteView payload,
-                           BeforeImage& image) {
-    std::bitset<UINT8_MAX + 1> saved_columns;
-    visit_column_writes(image.body,
-                        [&](const ColumnWrite& saved) { saved_columns.set(saved.column_index); });
-    Buffer added;
-    visit_column_writes(payload, [&](const ColumnWrite& write) {
-      if (const std::uint8_t index = write.column_index;
-          !saved_columns[index] && index < layout.get_column_count()) {
-        encode(added, ColumnWrite{index, layout.read_column(row.get_body().data(), index)});
-      }
+  void set_progress(TableScanProgress progress) override {
+    const double previous_fraction = sum_foreign_fractions();
+    progress_ = std::move(progress);
+    while (!images_.empty() && is_returned(images_.begin()->get_key())) {
+      erase_image(images_.begin());
+    }
+    sweep_images((sum_foreign_fractions() - previous_fraction) * kSweepsPerTable);
+  }
+
+ private:
+  using OrderCursor = TableScanProgress::OrderCursor;
+  static constexpr RowVersion kUnknownVersion = UINT64_MAX;
+
+  [[nodiscard]] std::string compute_position(ByteView key, std::uint64_t hash_seed) const {
+    return table_->get_ordered_index() ? std::string(key)
+                                       : HashIndex::compute_position(key, hash_seed);
+  }
+
+  [[nodiscard]] bool is_returned(ByteView key) const {
+    return std::ranges::any_of(progress_.cursors, [&](const OrderCursor& order) {
+      return order.cursor.has_visited(compute_position(key, order.hash_seed));
     });
-    image.body += added.get_view();
   }
 
-  static void complete_image(const TableStore& table, ByteView key, BeforeImage& image) {
-    if (!std::exchange(image.is_partial, false)) {
-      return;
-    }
-    const Row* row = table.find_row(key);
-    if (row == nullptr) {  // A write of the snapshot has erased it.
-      image.body.clear();
-      return;
-    }
-    const RowLayout& layout = table.get_table().layout;
-    std::vector<ValueView> values(layout.get_column_count());
-    layout.read_columns(row->get_body().data(), values);
-    visit_column_writes(image.body, [&](const ColumnWrite& saved) {
-      if (saved.column_index < values.size()) {
-        values[saved.column_index] = saved.value;
+  // Returns how much of the hash space the other replicas have read.
+  [[nodiscard]] double sum_foreign_fractions() const {
+    double sum = 0;
+    for (const auto& [hash_seed, cursor] : progress_.cursors) {
+      if (hash_seed != hash_seed_) {
+        sum += static_cast<double>(get_position_prefix(cursor.next_position)) / 0x1p64;
       }
-    });
-    std::string body(layout.compute_body_size(values), '\0');
-    layout.write_body(values, body.data());
-    image.body = std::move(body);
+    }
+    return sum;
   }
 
-  void preserve_row(const TableStore& table, const RowWrite& write) {
-    ImageKey image_key = make_image_key(table, write.key);
-    auto entry = before_images_.find(image_key);
-    if (entry == before_images_.end() ? cursor_.has_visited(image_key.first)
-                                      : !entry->second.is_partial) {
+  BeforeImageSet::iterator erase_image(BeforeImageSet::iterator image) {
+    image_bytes_ -= image->get_size();
+    return images_.erase(image);
+  }
+
+  // Examines the next `fraction` of the images, and frees those of returned rows.
+  void sweep_images(double fraction) {
+    std::size_t count = std::min<std::size_t>(
+        std::ceil(std::clamp(fraction, 0.0, 1.0) * static_cast<double>(images_.size())),
+        kMaxSweptImageCount);
+    auto image = images_.lower_bound(BeforeImageOrder::Key(sweep_prefix_, {}));
+    for (; count > 0; --count) {
+      image = image == images_.end() ? images_.begin() : image;
+      image = is_returned(image->get_key()) ? erase_image(image) : std::next(image);
+    }
+    sweep_prefix_ = image == images_.end() ? 0 : image->get_position_prefix();
+  }
+
+  void preserve_row(const RowWrite& write, RowVersion version) {
+    if (is_returned(write.key)) {
       return;
     }
-    const Row* row = table.find_row(write.key);
-    if (entry == before_images_.end()) {
-      entry = before_images_
-                  .emplace(std::move(image_key),
-                           row != nullptr ? BeforeImage{row->version, "", true} : BeforeImage{})
-                  .first;
+    const std::uint64_t prefix = get_position_prefix(compute_position(write.key, hash_seed_));
+    auto image = images_.lower_bound(BeforeImageOrder::Key(prefix, write.key));
+    if (image != images_.end() && image->get_position_prefix() == prefix &&
+        image->get_key() == write.key) {
+      image_bytes_ -= image->get_size();
     } else {
-      image_bytes_ -= get_image_size(entry->first, entry->second);
+      const Row* row = table_->find_row(write.key);
+      const bool is_in_snapshot = row != nullptr && row->version <= max_snapshot_version_;
+      if (!is_in_snapshot && version > max_snapshot_version_) {
+        return;
+      }
+      image = images_.insert(image, BeforeImage(prefix, write.key, is_in_snapshot ? row : nullptr));
     }
-    if (write.kind == WriteKind::kUpdate && row != nullptr) {
-      extend_image(table.get_table().layout, *row, write.payload, entry->second);
-    } else {
-      complete_image(table, write.key, entry->second);
-    }
-    image_bytes_ += get_image_size(entry->first, entry->second);
+    image->record_write(*table_, write);
+    image_bytes_ += image->get_size();
     if (image_bytes_ > memory_limit_) {
       error_ = make_error(ErrorCode::kOutOfMemory,
                           "the before-images of the scan of '{}' exceed the limit of {} bytes",
                           operation_.table->schema.name, memory_limit_);
-      before_images_.clear();
+      images_.clear();
+      image_bytes_ = 0;
     }
+  }
+
+  // The cursor of an ordered table ends after the snapshot's rows, so that appended rows do not
+  // extend the scan.
+  [[nodiscard]] TableCursor create_cursor() const {
+    TableCursor cursor;
+    if (table_->get_ordered_index()) {
+      ByteView last_key = images_.empty() ? ByteView() : images_.rbegin()->get_key();
+      table_->visit_range({.is_descending = true}, [&](const Row& row) {
+        last_key = std::max(last_key, row.get_key());
+        return false;
+      });
+      cursor.end_position.assign(last_key).push_back('\0');
+    }
+    return cursor;
+  }
+
+  // Merges the stored rows with the images, which hide the stored rows of their keys. Returns the
+  // position at which the next page starts, or std::nullopt at the end of the table.
+  std::optional<std::string> examine_rows(const TableCursor& start) {
+    std::optional<std::string> next_position;
+    std::string last_position;
+    // Returns false if the page ends before `key`. It ends only between different positions.
+    const auto advance_to = [&](std::string position) {
+      if (!has_capacity() && position != last_position) {
+        next_position = std::move(position);
+        return false;
+      }
+      last_position = std::move(position);
+      examined_bytes_ += kBytesPerExaminedRow;
+      return true;
+    };
+    // set_progress has freed the images before `start`.
+    auto image = images_.begin();
+    // Examines the images up to `last`, or all of them if it is null.
+    const auto examine_images = [&](const std::string* last) {
+      for (; image != images_.end(); ++image) {
+        std::string position = compute_position(image->get_key(), hash_seed_);
+        if (last != nullptr ? position > *last : start.has_visited(position)) {
+          break;
+        }
+        if (!advance_to(std::move(position))) {
+          return false;
+        }
+        examine_image(*image);
+      }
+      return true;
+    };
+    TableCursor cursor = start;
+    table_->get_index().visit_rows(cursor, [&](const Row& row) {
+      const std::string position = compute_position(row.get_key(), hash_seed_);
+      if (next_position || !examine_images(&position)) {
+        return false;
+      }
+      // Only an image of the same position can have the same key.
+      const bool has_image =
+          position == last_position &&
+          images_.contains(BeforeImageOrder::Key(get_position_prefix(position), row.get_key()));
+      if (!has_image && advance_to(position) && row.version <= max_snapshot_version_ &&
+          !is_returned_elsewhere(row.get_key())) {
+        examine_row(row.get_key(), row.get_body(), row.version);
+      }
+      return !next_position;
+    });
+    if (!next_position) {
+      examine_images(nullptr);
+    }
+    return next_position;
+  }
+
+  // For a key that follows this replica's cursor.
+  [[nodiscard]] bool is_returned_elsewhere(ByteView key) const {
+    const bool has_only_own_cursor =
+        progress_.cursors.size() == 1 && progress_.cursors.front().hash_seed == hash_seed_;
+    return !has_only_own_cursor && is_returned(key);
   }
 
   [[nodiscard]] bool has_capacity() const {
     return error_.is_ok() && std::max(examined_bytes_, values_.size()) < target_bytes_;
   }
 
-  void examine_stored_rows(const TableStore& table) {
-    table.get_index().visit_rows(cursor_, [&](const Row& row) {
-      examined_bytes_ += kBytesPerExaminedRow;
-      if (before_images_.empty() ||
-          !before_images_.contains(make_image_key(table, row.get_key()))) {
-        examine_row(table, row.get_key(), row.get_body(), row.version);
-      }
-      return has_capacity();
-    });
-  }
-
-  // An image hides its stored row until the cursor has passed it.
-  void examine_passed_images(const TableStore& table) {
-    while (has_capacity() && !before_images_.empty() &&
-           cursor_.has_visited(before_images_.begin()->first.first)) {
-      const auto entry = before_images_.extract(before_images_.begin());
-      BeforeImage& image = entry.mapped();
-      image_bytes_ -= get_image_size(entry.key(), image);
-      complete_image(table, entry.key().second, image);
-      examined_bytes_ += get_image_size(entry.key(), image);
-      if (!image.body.empty()) {
-        examine_row(table, entry.key().second, image.body, image.version);
+  void examine_image(const BeforeImage& image) {
+    if (!is_returned_elsewhere(image.get_key())) {
+      const std::string body = image.build_body(*table_);
+      examined_bytes_ += body.size();
+      if (!body.empty()) {
+        examine_row(image.get_key(), body, image.get_version());
       }
     }
   }
 
   // Uses the store's layout, because a row may have columns that were added after compilation.
-  void examine_row(const TableStore& table, ByteView key, ByteView body, RowVersion version) {
-    evaluator_.reset(&program_->expressions, bound_program_->get_parameters());
+  void examine_row(ByteView key, ByteView body, RowVersion version) {
+    const Table& table = table_->get_table();
+    evaluator_.reset(&program_->expressions, bound_program_.get_parameters());
     EvaluationInputs& inputs = evaluator_.get_inputs();
-    inputs.row = inputs.new_row = {&table.get_table().layout, body.data()};
+    inputs.row = inputs.new_row = {&table.layout, body.data()};
     if (operation_.reads_version) {
-      inputs.row_version = compute_visible_version(store_.get_cluster_id(), table.get_table(),
-                                                   table.get_table().hash_key(key), version);
+      inputs.row_version =
+          compute_visible_version(store_.get_cluster_id(), table, table.hash_key(key), version);
     }
     if (evaluator_.check_conditions(operation_)) {
       evaluator_.append_returned_values(operation_, values_, kMaxResultsSize);
@@ -262,18 +273,21 @@ class TableScanImpl final : public TableScan {
   }
 
   const RowStore& store_;
-  std::shared_ptr<const CompiledProgram> program_;
-  const CompiledOperation& operation_;  // Invalid after set_error.
-  std::string parameters_;
+  const std::shared_ptr<const CompiledProgram> program_;
+  const CompiledOperation& operation_;
+  const std::shared_ptr<const TableStore> table_;
+  const std::uint64_t hash_seed_;  // Of this replica's order.
+  const std::string parameters_;
   const std::size_t memory_limit_;
-  std::unique_ptr<BoundProgram> bound_program_ = std::make_unique<BoundProgram>();
+  BoundProgram bound_program_;
   std::size_t program_bytes_ = 0;
   Evaluator evaluator_;
-  TableCursor cursor_;
-  std::map<ImageKey, BeforeImage> before_images_;
+  TableScanProgress progress_;
+  BeforeImageSet images_;
   std::size_t image_bytes_ = 0;
-  std::list<std::string> preserved_pages_;  // The remainder of a dropped table.
-  std::size_t preserved_bytes_ = 0;
+  std::uint64_t sweep_prefix_ = 0;
+  // A row of a higher version is in the snapshot only through its image.
+  RowVersion max_snapshot_version_ = kUnknownVersion;
   Status error_;
 
   // The page under construction.

@@ -36,8 +36,8 @@ void decline_message(WorkerEnvironment& environment, const Message& message) {
 }
 
 PartitionServer::PartitionServer(WorkerEnvironment& environment, PartitionId partition,
-                                 PartitionState& state, PrimaryLog& log)
-    : primary_(environment, partition, state, log) {
+                                 PartitionState& state, PrimaryLog& log, ReplicaScans& scans)
+    : primary_(environment, partition, state, log), scans_(primary_, outcomes_, scans) {
   resolve_from_seals();
 }
 
@@ -165,15 +165,13 @@ void PartitionServer::handle_notification(const Message& message) {
       message, [&](const auto& notice) { status_poller_.handle_message_loss(notice.sender); });
   dispatch_message<ReplicaDigestReply>(
       message, [&](const auto& reply) { digests_.handle_reply(message.sender.node, reply); });
-  dispatch_message<CloseScan>(message,
-                              [&](const auto& close) { scans_.close_scan(close.scan_id); });
   dispatch_message<ReleaseLeases>(
       message, [&](const auto& release) { primary_.leases.release_leases(release.owner); });
   if (message.role >= Role::kGateway) {
     dispatch_message<RenewSlices>(
         message, [&](const auto& renewal) { slices_.renew_slices(renewal.owner); });
   }
-  scans_.handle_epoch_message(message);
+  scans_.handle_message(message);
   seal_holder_.handle_message(message);
   seal_extender_.handle_message(message);
   resume_woken_waiters();

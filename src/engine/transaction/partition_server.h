@@ -24,7 +24,7 @@ class PartitionServer {
  public:
   // The arguments must outlive the server.
   PartitionServer(WorkerEnvironment& environment, PartitionId partition, PartitionState& state,
-                  PrimaryLog& log);
+                  PrimaryLog& log, ReplicaScans& scans);
 
   // The worker executes it before each poll.
   RequestBatch& get_batch() { return batch_; }
@@ -97,7 +97,7 @@ class PartitionServer {
   Participant participant_{primary_, slices_};
   StatusPoller status_poller_{primary_, coordinator_, decisions_};
   RequestBatch batch_{primary_, outcomes_, coordinator_};
-  ScanService scans_{primary_, outcomes_};
+  ScanService scans_;
   DigestService digests_{primary_};
   SealHolder seal_holder_{primary_};
   SealExtender seal_extender_{primary_};

@@ -16,7 +16,8 @@ ReplicaRegistry::Replica& ReplicaRegistry::find_or_add_replica(PartitionId parti
 void ReplicaRegistry::add_server(PartitionId partition, PrimaryLog& log) {
   Replica& replica = *find_replica(partition);
   replica.state.set_cluster_id(environment_.view.cluster_id);
-  replica.server = std::make_unique<PartitionServer>(environment_, partition, replica.state, log);
+  replica.server =
+      std::make_unique<PartitionServer>(environment_, partition, replica.state, log, replica.scans);
   replica.request_count = 0;
   replica.count_start_time = environment_.now;
   servers_.push_back(replica.server.get());

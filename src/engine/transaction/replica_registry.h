@@ -17,12 +17,14 @@ class ReplicaRegistry {
             std::shared_ptr<RowMemory> memory)
         : partition(partition_id),
           state(environment.random(), environment.settings.retained_result_bytes,
-                std::move(memory)) {}
+                std::move(memory)),
+          scans(environment, partition, state) {}
 
     PartitionId partition;
     std::uint64_t request_count = 0;  // Since `count_start_time`.
     TimePoint count_start_time;
     PartitionState state;
+    ReplicaScans scans;
     std::unique_ptr<PartitionServer> server;  // Null unless this worker is the primary.
   };
 

@@ -52,12 +52,14 @@ void RequestForwarder::interrupt_requests_if(const Status& status, Predicate&& i
 }
 
 void RequestForwarder::forward_request(const Requester& requester, const RequestHeader& header,
-                                       MessageType type, ByteView payload) {
+                                       MessageType type, ByteView payload,
+                                       std::optional<Endpoint> replica) {
   const TransactionSettings& settings = environment_.settings;
   const Duration timeout = header.timeout_milliseconds * 1ms;
-  const ForwardedRequest request{requester, header.partition,
-                                 environment_.get_primary_endpoint(header.partition),
-                                 environment_.now + timeout};
+  const ForwardedRequest request{
+      requester, header.partition,
+      replica ? *replica : environment_.get_primary_endpoint(header.partition),
+      environment_.now + timeout};
   PrimaryLink& link = links_[request.primary];
   const std::size_t count = link.unanswered_count + link.waiters.size();
   if (count >= settings.max_running_transactions ||

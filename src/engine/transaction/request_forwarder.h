@@ -17,9 +17,10 @@ class RequestForwarder {
  public:
   explicit RequestForwarder(WorkerEnvironment& environment);
 
-  // `payload` starts with `header`. Precondition: the worker has a view.
+  // `payload` starts with `header`. Without `replica`, the primary receives it.
+  // Precondition: the worker has a view.
   void forward_request(const Requester& requester, const RequestHeader& header, MessageType type,
-                       ByteView payload);
+                       ByteView payload, std::optional<Endpoint> replica = std::nullopt);
   // Ignores a message that answers neither a forwarded request nor a Ping.
   void relay_answer(const Message& message);
 
@@ -36,7 +37,7 @@ class RequestForwarder {
   struct ForwardedRequest {
     Requester requester;
     PartitionId partition;
-    Endpoint primary;
+    Endpoint primary;  // Or the given replica. Each view then interrupts the request.
     TimePoint deadline;
   };
 

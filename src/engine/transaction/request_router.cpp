@@ -21,7 +21,8 @@ std::optional<Role> find_required_role(MessageType type) {
     return Role::kWrite;
   }
   const bool is_read = type == HintRequest::kType || type == CatalogRequest::kType ||
-                       type == OpenScanRequest::kType || type == ScanPageRequest::kType;
+                       type == OpenScanRequest::kType || type == ScanPageRequest::kType ||
+                       type == ResumableScanPageRequest::kType;
   return is_read ? std::optional(Role::kRead) : std::nullopt;
 }
 
@@ -82,6 +83,12 @@ void RequestRouter::handle_message(const Message& message) {
     transport.send(message.sender, Pong{environment_.admission.has_idle_time() &&
                                         environment_.traffic.last_backlog_time <
                                             environment_.now - kBacklogMemory});
+  } else if (is_scan_replica_message(message.type) && !message.sender.is_client()) {
+    ReplicaRegistry::Replica* replica =
+        registry_.find_replica(Decoder(message.payload).read<PartitionId>());
+    if (replica != nullptr && environment_.has_view()) {
+      replica->scans.handle_replica_message(message);
+    }
   } else if (!dispatch_message<RegisterProgram>(message, [&](const auto& registration) {
                environment_.programs.register_program(message.sender, registration);
              })) {
@@ -194,9 +201,30 @@ void RequestRouter::handle_partition_request(const Message& message, Role requir
   if (message.type == SchemaChangeRequest::kType && message.sender.is_client()) {
     write_audit_record(message);
   }
-  if (PartitionServer* server = find_server(header.partition); server == nullptr) {
+  if (message.type == ResumableScanPageRequest::kType) {
+    handle_page_request(message, requester);
+  } else if (PartitionServer* server = find_server(header.partition); server == nullptr) {
     forward_request(requester, header, message.type, message.payload);
   } else if (!server->handle_request(requester, message)) {
+    refuse_malformed_request(message, requester);
+  }
+}
+
+// The primary is asked first, and other replicas only by a replica that lacks the scan.
+void RequestRouter::handle_page_request(const Message& message, const Requester& requester) {
+  const bool is_valid =
+      dispatch_message<ResumableScanPageRequest>(message, [&](ResumableScanPageRequest& request) {
+        const RequestHeader& header = request.header;
+        ReplicaRegistry::Replica* replica = registry_.find_replica(header.partition);
+        const bool is_delegated = !message.sender.is_client() && !request.tried_nodes.empty();
+        if (find_server(header.partition) == nullptr && (replica == nullptr || !is_delegated)) {
+          forward_request(requester, header, message.type, message.payload);
+        } else if (const auto next_replica = replica->scans.request_page(requester, request)) {
+          forwarder_.forward_request(requester, header, message.type, encode_to_string(request),
+                                     next_replica);
+        }
+      });
+  if (!is_valid) {
     refuse_malformed_request(message, requester);
   }
 }

@@ -32,6 +32,7 @@ class RequestRouter {
 
  private:
   void handle_partition_request(const Message& message, Role required_role);
+  void handle_page_request(const Message& message, const Requester& requester);
   // Returns true if the request may go on. Otherwise refuses it.
   bool admit_request(const Message& message, const Requester& requester,
                      const RequestHeader& header, Role required_role);

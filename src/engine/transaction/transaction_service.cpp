@@ -124,6 +124,9 @@ TimePoint TransactionService::poll(TimePoint now) {
   if (!environment.conflicts.is_empty()) [[unlikely]] {
     wake_time = std::min(wake_time, resume_contended_writes());
   }
+  for (const auto& replica : components.registry.get_replicas()) {
+    wake_time = std::min(wake_time, replica->scans.poll());
+  }
   const bool accepts_requests = environment.admission.accepts_requests(now);
   if (!accepts_requests) [[unlikely]] {
     components.router.send_keepalives();

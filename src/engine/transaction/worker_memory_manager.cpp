@@ -29,12 +29,15 @@ bool WorkerMemoryManager::poll() {
   RowMemory::Contents contents;
   used_bytes_ = 0;
   std::uint64_t reply_bytes = 0;
+  std::uint64_t pinned_bytes = 0;
   for (const auto& replica : registry_.get_replicas()) {
     contents.logical_bytes += replica->state.get_store().get_used_bytes();
     contents.garbage_bytes += replica->state.get_store().get_garbage_bytes();
+    pinned_bytes += replica->state.get_store().get_pinned_bytes();
     used_bytes_ += replica->state.get_used_bytes();
     reply_bytes += replica->state.get_outcomes().get_reply_bytes();
   }
+  contents.logical_bytes += pinned_bytes;
   used_bytes_ += row_memory_.count_excess_bytes(contents);
   if (reply_bytes / kMiB != retained_reply_bytes_ / kMiB ||
       environment_.now >= next_reply_limit_time_) [[unlikely]] {
@@ -46,6 +49,10 @@ bool WorkerMemoryManager::poll() {
   row_memory_.set_growth_limit((limit_bytes - std::min(limit_bytes, used_bytes_)) / replica_count_);
   bool has_work = row_memory_.compact_rows(contents, limit_bytes);
   for (const auto& replica : registry_.get_replicas()) {
+    // A dropped table's memory belongs to new rows, so a scan has it only while they leave it free.
+    if (pinned_bytes > 0 && used_bytes_ + pinned_bytes > limit_bytes) [[unlikely]] {
+      replica->scans.release_dropped_tables();
+    }
     has_work |= replica->state.run_background_task(environment_.settings.scan_page_bytes);
   }
   return has_work;

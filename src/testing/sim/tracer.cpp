@@ -11,6 +11,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/local_messages.h"
+#include "protocol/scan_messages.h"
 
 namespace tessdb::sim {
 namespace {
@@ -67,14 +68,15 @@ void trace_frame(const FrameEvent& event) {
   const std::string text = format_any_message<
       Refusal, ExecuteRequest, ExecuteReply, HintRequest, HintReply, CatalogRequest, CatalogReply,
       SchemaChangeRequest, OutcomeRequest, OutcomeReply, OpenScanRequest, OpenScanReply,
-      ScanPageRequest, ScanPageReply, DigestRequest, DigestReply, SubscribeRequest,
-      ViewNotification, EpochNotification, AdminRequest, AdminReply, InstallView, ServingUpdate,
-      EpochUpdate, WorkerReport, LearnerHold, StreamRequest, StreamStart, LogBatch, CopyPiece,
-      StreamProbe, StreamAck, LinkProbe, FetchRequest, FetchResponse, BackfillRequest,
-      BackfillResponse, Heartbeat, ChosenView, ProvisionalView, WatermarkConfirmation, VoteRequest,
-      ViewVote, WorkerHeartbeat, WorkerSuspicions, WorkerFence, EpochAnnouncement, EpochReport,
-      ParticipantRequest, Vote, Resolution, CommitAcknowledgement, ResolutionRequest, Handoff,
-      CommitStatusRequest, CommitStatusReply, DiscardNotice>(event);
+      ScanPageRequest, ScanPageReply, ResumableScanPageRequest, ResumableScanPageReply,
+      DigestRequest, DigestReply, SubscribeRequest, ViewNotification, EpochNotification,
+      AdminRequest, AdminReply, InstallView, ServingUpdate, EpochUpdate, WorkerReport, LearnerHold,
+      StreamRequest, StreamStart, LogBatch, CopyPiece, StreamProbe, StreamAck, LinkProbe,
+      FetchRequest, FetchResponse, BackfillRequest, BackfillResponse, Heartbeat, ChosenView,
+      ProvisionalView, WatermarkConfirmation, VoteRequest, ViewVote, WorkerHeartbeat,
+      WorkerSuspicions, WorkerFence, EpochAnnouncement, EpochReport, ParticipantRequest, Vote,
+      Resolution, CommitAcknowledgement, ResolutionRequest, Handoff, CommitStatusRequest,
+      CommitStatusReply, DiscardNotice>(event);
   spdlog::trace("<- {} {}", format_endpoint(event.sender), text);
 }
 

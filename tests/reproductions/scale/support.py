@@ -4,9 +4,7 @@ import collections
 import contextlib
 import os
 import re
-import signal
 import sys
-import threading
 import time
 from pathlib import Path
 
@@ -17,38 +15,7 @@ from reproductions.common import require
 COUNTER_COUNT = 16
 
 
-@contextlib.contextmanager
-def pause_in_rotation(cluster, node_ids, pause_seconds, period_seconds):
-    """Stop the next process of `node_ids` for `pause_seconds` in each period. Yield the times."""
-    is_done = threading.Event()
-    pause_times = []
-
-    def run_cycles():
-        while node_ids and not is_done.wait(period_seconds - pause_seconds):
-            pid = cluster.get_pid(node_ids[len(pause_times) % len(node_ids)])
-            pause_times.append(time.monotonic())
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(pause_seconds)
-            os.kill(pid, signal.SIGCONT)
-
-    thread = threading.Thread(target=run_cycles)
-    thread.start()
-    try:
-        yield pause_times
-    finally:
-        is_done.set()
-        thread.join()
-
-
 ProbeCall = collections.namedtuple("ProbeCall", "kind start_time latency group verdict message")
-
-
-def start_command(cluster, name, *arguments):
-    """Start `tessdb ARGUMENTS`, and return the process and the path of its output."""
-    log_path = cluster.directory / f"{name}.log"
-    process = start_program(cluster.make_command(*arguments), log_path)
-    cluster.cleanup.callback(kill_program, process)
-    return process, log_path
 
 
 def count_log_lines(cluster, pattern, node_ids=None):

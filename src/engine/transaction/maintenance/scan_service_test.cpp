@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "engine/transaction/test_client.h"
+#include "protocol/scan_messages.h"
 
 namespace tessdb::transaction_testing {
 namespace {
@@ -110,10 +111,96 @@ TEST_F(ScanTest, AbortsIfAnotherPrimaryServedTheEarlierPages) {
   EXPECT_EQ(get_answer<Refusal>(request_page({0}, 1)).status.get_code(), ErrorCode::kAborted);
 }
 
-TEST_F(ScanTest, EndsWithAFailover) {
+TEST_F(ScanTest, EndsWithAFailoverForAClientWithoutTokens) {
   ASSERT_TRUE(open_scan({0}, 1));
   fail_over({0});
   EXPECT_EQ(get_answer<ScanPageReply>(request_page({0}, 0)).status.get_code(), ErrorCode::kAborted);
+}
+
+// Partition 0 has several pages.
+struct ResumableScanTest : ScanTest {
+  static constexpr std::size_t kRowCount = 2500;
+
+  ResumableScanTest() {
+    for (std::size_t count = 1; count < kRowCount; ++count) {
+      send_program(make_insert(allocate_key({0}), 1));
+    }
+  }
+
+  ResumableScanPageReply fetch_page(std::uint32_t page_index, const std::string& token) {
+    const RequestId id =
+        send_request(ResumableScanPageRequest{make_header({0}), kScanId, page_index, token});
+    run_for(3ms);
+    return get_answer<ResumableScanPageReply>(id);
+  }
+
+  // Returns the sum of the balances in `page`, the first one, and all later pages.
+  std::int64_t sum_balances(ResumableScanPageReply page) {
+    std::int64_t sum = 0;
+    for (std::uint32_t index = 1;; ++index) {
+      EXPECT_EQ(to_string(page.status), "ok");
+      for (const std::int64_t balance : parse_values(page.rows.bytes)) {
+        sum += balance;
+      }
+      if (page.is_last || !page.status.is_ok()) {
+        return sum;
+      }
+      page = fetch_page(index, page.token);
+    }
+  }
+};
+
+TEST_F(ResumableScanTest, ContinuesAfterFailoversThatUndoWritesAndLosePages) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  announce_epoch(2);
+  const ResumableScanPageReply first = fetch_page(0, "");
+  ASSERT_FALSE(first.is_last);
+  for (int count = 0; count < 3; ++count) {
+    send_program(make_debit(ids[0], 1));
+    send_program(make_insert(allocate_key({0}), 7));
+    fetch_page(1, first.token);
+    stalled_partitions.insert(PartitionId{0});
+    send_program(make_debit(ids[0], 1));
+    send_program(make_insert(allocate_key({0}), 7));
+    fail_over({0});
+  }
+  EXPECT_EQ(sum_balances(first), 100 + kRowCount - 1);
+}
+
+// The successor would not hold back results until all partitions have left the epoch.
+TEST_F(ResumableScanTest, OnlyThePrimaryThatOpensItReadsTheFirstPage) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  for (int count = 0; count < 2; ++count) {
+    fail_over({0});
+    announce_epoch(2);
+    EXPECT_EQ(fetch_page(0, "").status.get_code(), ErrorCode::kAborted);
+  }
+}
+
+TEST_F(ResumableScanTest, RefusesAChangedTokenAndThatOfAnotherPage) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  announce_epoch(2);
+  const ResumableScanPageReply first = fetch_page(0, "");
+  std::string changed_token = first.token;
+  changed_token[changed_token.size() / 2] ^= 1;
+  EXPECT_EQ(fetch_page(1, changed_token).status.get_code(), ErrorCode::kAborted);
+  EXPECT_EQ(fetch_page(2, first.token).status.get_code(), ErrorCode::kAborted);
+  EXPECT_EQ(sum_balances(first), 100 + kRowCount - 1);
+}
+
+TEST_F(ResumableScanTest, ReplicaThatReplacesItsRowsAsksItsPeer) {
+  ASSERT_TRUE(open_scan({0}, 1));
+  announce_epoch(2);
+  const ResumableScanPageReply first = fetch_page(0, "");
+  ReplicatedState& backup = get_backup({0}).service.get_state({0});
+  const auto cursor = get_primary({0}).service.get_state({0}).start_snapshot();
+  for (Buffer piece; cursor->read_piece(piece, kMiB); piece.clear()) {
+    ASSERT_TRUE(backup.install_piece(piece.get_view()).is_ok());
+  }
+  fail_over({0});
+  send_program(make_debit(ids[0], 1));
+  EXPECT_EQ(sum_balances(first), 100 + kRowCount - 1);
+  EXPECT_GT(sum_counter("forwarded_requests_total"), 0);
 }
 
 TEST_F(ScanTest, DigestsDifferOnlyIfTheReplicasDo) {
