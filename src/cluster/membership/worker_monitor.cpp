@@ -149,7 +149,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
   link_prober_.install_view(view);
   std::map<Endpoint, bool> workers = list_watched_workers(view, context_);
   for (Peer& peer : peers_) {
-    peer.is_unconfirmed |= get_fault(peer, now) != Fault::kNone;
+    peer.is_unconfirmed |= get_link_fault(peer, now) != Fault::kNone;
     if (peer.is_unconfirmed && peer.member.node.value < view.topology.nodes.size() &&
         view.topology.has_process(peer.member.node) &&
         peer.actor_index < kFirstWorkerActor + view.topology.get_worker_count(peer.member.node)) {
@@ -314,7 +314,7 @@ Duration WorkerMonitor::get_exclusion_timeout() const {
          std::max(Duration{}, settings_.exclusion_timeout - settings_.min_suspicion_timeout);
 }
 
-Fault WorkerMonitor::get_fault(const Peer& peer, TimePoint now) const {
+Fault WorkerMonitor::get_link_fault(const Peer& peer, TimePoint now) const {
   const Duration silence = peer.shares_ack_set ? now - peer.silence_start : Duration{};
   if (peer.shares_ack_set && peer.is_stopped) {
     return Fault::kStopped;
@@ -322,10 +322,12 @@ Fault WorkerMonitor::get_fault(const Peer& peer, TimePoint now) const {
   if (silence >= get_exclusion_timeout()) {
     return Fault::kUnreachable;
   }
-  if (peer.slowness.is_slow(now)) {
-    return Fault::kSlow;
-  }
   return silence >= timeout_.get_timeout() ? Fault::kSilent : Fault::kNone;
+}
+
+Fault WorkerMonitor::get_fault(const Peer& peer, TimePoint now) const {
+  return std::max(get_link_fault(peer, now),
+                  peer.slowness.is_slow(now) ? Fault::kSlow : Fault::kNone);
 }
 
 void WorkerMonitor::report_suspicions(TimePoint now) {

@@ -72,6 +72,8 @@ class WorkerMonitor final : public Actor {
   void send_heartbeats(TimePoint now);
   void finish_slowness_window(TimePoint now);
   [[nodiscard]] Duration get_exclusion_timeout() const;
+  // Like get_fault, but never kSlow: the messages of a slow peer arrive.
+  [[nodiscard]] Fault get_link_fault(const Peer& peer, TimePoint now) const;
   [[nodiscard]] Fault get_fault(const Peer& peer, TimePoint now) const;
   void report_suspicions(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline(TimePoint now) const;
