@@ -15,18 +15,22 @@ void RecurringDelay::advance_window(TimePoint now) {
 
 void RecurringDelay::set_longest_delay(Duration delay) {
   longest_delays_[window_index_] = delay;
-  std::array<Duration, 2> longest_two{};
-  std::ranges::partial_sort_copy(longest_delays_, longest_two, std::greater<>());
-  recurring_delay_ = longest_two.back();
+  std::array<Duration, kWindowCount / 2> upper_half{};
+  std::ranges::partial_sort_copy(longest_delays_, upper_half, std::greater<>());
+  recurring_delay_ = upper_half[1];
+  typical_delay_ = upper_half.back();
 }
 
 Duration AdaptiveTimeout::get_timeout() const {
   static constexpr int kJitterFactor = 4;
+  static constexpr int kTailFactor = 8;
   const auto scale_delay = [](const RecurringDelay& delay, Duration limit) {
     return std::min(limit, kJitterFactor * delay.get_delay());
   };
   return std::max({settings_.min_suspicion_timeout,
                    scale_delay(peer_delay_, settings_.get_max_suspicion_timeout()),
+                   std::min(kTailFactor * peer_delay_.get_typical_delay(),
+                            settings_.descheduled_worker_timeout),
                    scale_delay(own_delay_, settings_.descheduled_worker_timeout)});
 }
 

@@ -23,6 +23,8 @@ class RecurringDelay {
   void advance_window(TimePoint now);
 
   [[nodiscard]] Duration get_delay() const { return recurring_delay_; }
+  // Returns the median of the maximum delays of the windows.
+  [[nodiscard]] Duration get_typical_delay() const { return typical_delay_; }
 
  private:
   static constexpr std::size_t kWindowCount = 30;
@@ -35,11 +37,13 @@ class RecurringDelay {
   std::size_t window_index_ = 0;
   TimePoint window_end_ = TimePoint::min();
   Duration recurring_delay_{};
+  Duration typical_delay_{};
 };
 
 // The silence after which a worker suspects a peer. It follows the delays of the peers' heartbeats
 // in the last 30 s. It also follows the worker's own delays in the last 3 s, because they show
 // contention for the host's cores before that silences two threads of a peer at once.
+// A network that is late in most seconds also has rare, much longer gaps.
 class AdaptiveTimeout {
  public:
   // `settings` must outlive this object.

@@ -11,6 +11,7 @@ struct Conflict {
   NodeId reporter;
   NodeId suspect;
   Fault fault = Fault::kNone;
+  bool is_doubtful = false;  // The reporter's own link explains it.
 };
 
 class ConnectedSetSelector {
@@ -38,6 +39,7 @@ class ConnectedSetSelector {
     for (const NodeId replica : peer_reports_.list_returning_replicas()) {
       collect_broken_links(replica);
     }
+    blame_congested_reporters();
     while (const std::optional<NodeId> suspect = choose_suspect()) {
       disconnect_node(*suspect);
     }
@@ -79,6 +81,11 @@ class ConnectedSetSelector {
       if (listed == nullptr || *listed != suspicion.suspect || !is_link_used(reporter, *listed)) {
         continue;
       }
+      // The proposer's link may be the congested one. A peer with a good link will report a pause.
+      if (!health_[node.value].is_connected && is_doubtful(report, suspicion) &&
+          has_uncongested_peer(node)) {
+        continue;
+      }
       // The report outlasts a change of witnesses, after which the suspect delays only its peers.
       const bool is_harmless =
           suspicion.fault == Fault::kSlow && !shares_ack_set(reporter, *listed);
@@ -88,7 +95,36 @@ class ConnectedSetSelector {
         // The suspect answers, so it has not stopped.
         const Fault fault =
             suspicion.fault == Fault::kStopped ? Fault::kUnreachable : suspicion.fault;
-        conflicts_.push_back({reporter.node, node, fault});
+        conflicts_.push_back({reporter.node, node, fault, is_doubtful(report, suspicion)});
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_doubtful(const NodeReport& report, Suspicion suspicion) const {
+    return report.has_congested_link && suspicion.fault != Fault::kStopped &&
+           !peer_reports_.get_node(suspicion.suspect.node).had_congested_link &&
+           std::ranges::count(report.confirmed_suspects, suspicion.suspect.node) == 0;
+  }
+
+  [[nodiscard]] bool has_uncongested_peer(NodeId node) const {
+    return node != kArbitratorId && find_member(view_.get_group(node).live, node) != nullptr &&
+           std::ranges::any_of(view_.get_group(node).live, [&](Member peer) {
+             return peer.node != node && health_[peer.node.value].is_connected &&
+                    !peer_reports_.find_report(peer)->has_congested_link;
+           });
+  }
+
+  // A node that only congested nodes suspect stays. Each of those is left out if it has a peer.
+  void blame_congested_reporters() {
+    const std::vector<Conflict> conflicts = std::exchange(conflicts_, {});
+    for (const Conflict& conflict : conflicts) {
+      if (std::ranges::any_of(conflicts, [&](const Conflict& other) {
+            return other.suspect == conflict.suspect && !other.is_doubtful;
+          })) {
+        conflicts_.push_back(conflict);
+      } else if (conflict.reporter != kArbitratorId &&
+                 has_other_connected(view_.get_group(conflict.reporter).live, conflict.reporter)) {
+        conflicts_.push_back({conflict.suspect, conflict.reporter, Fault::kSilent});
       }
     }
   }
@@ -99,7 +135,8 @@ class ConnectedSetSelector {
       // Its own report is newer than its start, unlike the suspicions of the others.
       const NodeReport& report = *peer_reports_.get_node(replica).report;
       if (health_[member.node.value].is_connected &&
-          (has_suspicion(report, member.node, Fault::kUnreachable) ||
+          ((has_suspicion(report, member.node, Fault::kUnreachable) &&
+            !is_doubtful(report, {member, Fault::kUnreachable})) ||
            has_suspicion(report, member.node, Fault::kStopped))) {
         conflicts_.push_back({replica, member.node, Fault::kUnreachable});
       }
@@ -130,19 +167,23 @@ class ConnectedSetSelector {
   }
 
   // Among suspects with equally many reporters, avoids a promotion, then the loss of a good disk,
-  // and then a change of leader.
+  // then that of a fast machine, and then a change of leader.
   [[nodiscard]] std::optional<NodeId> choose_suspect() const {
     std::vector<std::uint32_t> reporter_counts(health_.size());
     for (const Conflict& conflict : conflicts_) {
       ++reporter_counts[conflict.suspect.value];
     }
-    std::optional<std::tuple<std::uint32_t, bool, bool, bool, NodeId>> best;
+    std::optional<std::tuple<std::uint32_t, bool, bool, bool, bool, NodeId>> best;
     for (const Conflict& conflict : conflicts_) {
       const NodeId node = conflict.suspect;
       const GroupView& group = view_.get_group(node);
       const bool has_live_peer = has_other_connected(group.live, node);
-      const std::tuple rank{reporter_counts[node.value], has_live_peer,
-                            find_member(group.bad_disks, node) != nullptr, node != view_.leader,
+      const NodeReport& report = *peer_reports_.get_node(node).report;
+      const std::tuple rank{reporter_counts[node.value],
+                            has_live_peer,
+                            find_member(group.bad_disks, node) != nullptr,
+                            is_degraded(report),
+                            node != view_.leader,
                             node};
       const std::optional<Member> candidate =
           peer_reports_.find_promotion_candidate(view_.topology.get_group(node));

@@ -65,6 +65,7 @@ TimePoint HeartbeatExchange::poll(TimePoint now) {
   if (is_due) {
     update_link_delay(now);
     update_loss_rate();
+    congestion_.finish_interval();
     next_probe_time_ = now + kControlHeartbeatInterval;
     ++interval_count_;
     const NodeSet targets = choose_periodic_targets(now);
@@ -124,6 +125,10 @@ void HeartbeatExchange::handle_reply(Member sender, Heartbeat& reply, TimePoint 
       now);
   loss_rate_.record_reply(sender.node, lost_packet_count, reply.loss_parts_per_million / 1e6);
   slow_link_detector_.record_reply(sender.node, now - probe_time, reply.link_delay);
+  congestion_.record_reply(sender.node, probe_time,
+                           std::max(slow_link_detector_.get_shortest_round_trip(sender.node),
+                                    reply.link_delay.value_or(Duration{})),
+                           now);
   links_[sender.node.value].may_reconnect = true;
   peers_.record_reply(sender, probe_time, now);
   peers_.record_report(sender, reply, now);

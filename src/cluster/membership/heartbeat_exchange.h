@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/membership/link_congestion_detector.h"
 #include "cluster/membership/loss_detector.h"
 #include "cluster/membership/loss_rate_meter.h"
 #include "cluster/membership/peer_table.h"
@@ -38,6 +39,7 @@ class HeartbeatExchange {
     return loss_detector_.is_lossy() && loss_rate_.is_confirmed();
   }
   [[nodiscard]] bool has_slow_link() const { return slow_link_detector_.is_slow(); }
+  [[nodiscard]] const LinkCongestionDetector& get_congestion() const { return congestion_; }
   // Returns the time at which the evidence of a connected quorum expires.
   [[nodiscard]] TimePoint get_quorum_deadline() const {
     return quorum_time_ + settings_.get_quorum_timeout();
@@ -82,6 +84,7 @@ class HeartbeatExchange {
   LossDetector loss_detector_;
   LossRateMeter loss_rate_{settings_};
   SlowLinkDetector slow_link_detector_{settings_};
+  LinkCongestionDetector congestion_{settings_};
   Metric& heartbeat_counter_;
 };
 

@@ -160,6 +160,7 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
   workers_.fill_report(view, report);
   record_replication(group, report.replication, now);
   report.replication.lacks_inherited_log |= should_end_succession(view, report.replication, now);
+  limit_promotion_time(group, report, now);
   report.sealed_logs = workers_.collect_sealed_logs(view);
   report.is_return_durable = group.seal && !group.is_offline() &&
                              durability_.get_epochs().durable >= group.seal->resume_epoch;
@@ -231,6 +232,17 @@ bool LocalReplica::should_end_succession(const View& view, const WorkerReport& w
   return unread_files_time_ < now - context_.config.durability.disk_timeout;
 }
 
+// No epoch becomes durable during a promotion, and over a congested link the workers may get no
+// answer from which they could tell their rate. The group then goes offline instead.
+void LocalReplica::limit_promotion_time(const GroupView& group, NodeReport& report, TimePoint now) {
+  const bool is_promoting = group.is_promoting && contains_member(group.live, self_);
+  promotion_start_time_ = is_promoting ? std::min(promotion_start_time_, now) : kNever;
+  if (promotion_start_time_ < now - context_.config.durability.max_durable_lag / 4 &&
+      report.has_congested_link && report.replication.log_state == LogState::kBehind) {
+    report.replication.log_state = LogState::kFarBehind;
+  }
+}
+
 // If many groups have slow disks, taking each offline would cost more than the refusal of writes.
 void LocalReplica::update_slow_disk(const View& view, TimePoint now) {
   const DurabilitySettings& settings = context_.config.durability;
@@ -291,9 +303,9 @@ TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, Time
     if (find_member(group.live, node) != nullptr) {
       continue;
     }
-    // A node that loses packets is itself the cause of its peers' suspensions.
+    // A degraded node is itself the likely cause of its peers' suspensions and stalls.
     const TimePoint readmission_time =
-        report.has_lossy_link ? now : flap_damper_.get_readmission_time(node);
+        is_degraded(report) ? now : flap_damper_.get_readmission_time(node);
     if (readmission_time > now) {
       deadline = std::min(deadline, readmission_time);
     }
@@ -307,7 +319,7 @@ TimePoint LocalReplica::hold_learners(const View& view, NodeReport& report, Time
   std::erase_if(report.replication.ready_learners, [&](const WorkerReport::ReadyLearner& ready) {
     return std::ranges::count(held_nodes, ready.learner.node) > 0;
   });
-  workers_.hold_learners({std::move(held_nodes), report.has_lossy_link, report.is_draining});
+  workers_.hold_learners({std::move(held_nodes), is_degraded(report), report.is_draining});
   return deadline;
 }
 

@@ -58,6 +58,7 @@ class LocalReplica {
   // Returns true if the witness files stay unreadable while the group serves without the suspended
   // predecessor of this process.
   bool should_end_succession(const View& view, const WorkerReport& workers, TimePoint now);
+  void limit_promotion_time(const GroupView& group, NodeReport& report, TimePoint now);
   void update_slow_disk(const View& view, TimePoint now);
   void record_removal(NodeId node, TimePoint now);
   void record_replication(const GroupView& group, WorkerReport& replication, TimePoint now);
@@ -75,6 +76,7 @@ class LocalReplica {
   ViewNumber restore_view_;
   Term stalled_learner_term_;
   TimePoint unread_files_time_ = kNever;  // See should_end_succession.
+  TimePoint promotion_start_time_ = kNever;
   Epoch durable_epoch_;
   TimePoint durable_epoch_time_;  // When it last changed, or the node last lacked complete memory.
   // The start and the latest time of a series of slow syncs.

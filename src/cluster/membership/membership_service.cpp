@@ -416,6 +416,8 @@ TimePoint MembershipService::update_report(TimePoint now) {
   report.site_change = admin_requests_.site_change;
   report.subscription_term = admin_requests_.subscription_term;
   report.has_slow_link = heartbeats_.has_slow_link();
+  report.has_cpu_shortage = admin_requests_.has_cpu_shortage;
+  report.has_congested_link = heartbeats_.get_congestion().is_often_congested();
   report.has_stopped_voter = acceptor_.has_stopped_voter();
   report.has_replaced_disk = acceptor_.has_replaced_disk();
   report.cannot_sync_votes = acceptor_.is_save_overdue(now);
@@ -451,10 +453,27 @@ TimePoint MembershipService::update_report(TimePoint now) {
     }
   }
   update_predecessors(report);
+  qualify_suspicions(report, now);
   if (peers_.set_own_report(std::move(report), acceptor_.has_undecided_vote())) {
     heartbeats_.publish_report(now);
   }
   return deadline;
+}
+
+// Each change of the report is published, so a brief congestion appears only with a suspicion.
+void MembershipService::qualify_suspicions(NodeReport& report, TimePoint now) {
+  report.has_congested_link |=
+      !report.suspicions.empty() && heartbeats_.get_congestion().is_congested();
+  std::erase_if(suspicion_start_times_, [&](const auto& entry) {
+    return !has_suspicion(report, entry.first, Fault::kUnreachable);
+  });
+  for (const auto& [suspect, fault] : report.suspicions) {
+    if (fault == Fault::kUnreachable &&
+        now - suspicion_start_times_.try_emplace(suspect.node, now).first->second >=
+            2 * context_.config.membership.get_quorum_timeout()) {
+      report.confirmed_suspects.push_back(suspect.node);
+    }
+  }
 }
 
 void MembershipService::update_serving(TimePoint now) {

@@ -19,6 +19,7 @@ struct PendingAdminRequests {
   ViewNumber placement_view;
   std::optional<SiteChange> site_change;
   std::optional<Term> subscription_term;  // As in NodeReport.
+  bool has_cpu_shortage = false;          // Likewise.
 };
 
 // The membership part of the control thread of a data node or the arbitrator. It learns, votes on
@@ -85,6 +86,8 @@ class MembershipService final : public Actor {
   [[nodiscard]] bool is_fence_requested() const;
   void update_replica(TimePoint now);
   TimePoint update_report(TimePoint now);
+  // Sets the fields of `report` by which planners weigh its suspicions.
+  void qualify_suspicions(NodeReport& report, TimePoint now);
   void update_serving(TimePoint now);
   [[nodiscard]] std::string_view find_refusal_reason(TimePoint now) const;
   [[nodiscard]] const Blocker* find_blocker(TimePoint now) const;
@@ -108,6 +111,7 @@ class MembershipService final : public Actor {
   std::optional<std::uint32_t> joined_discarding_generation_;
   TimePoint next_rejection_check_ = kNever;
   AckSetContact ack_set_contact_;
+  std::map<NodeId, TimePoint> suspicion_start_times_;  // Of the unreachable nodes.
   Blocker history_conflict_;
   TimePoint history_conflict_deadline_ = TimePoint::min();
   Metric& serving_gauge_;

@@ -35,6 +35,10 @@ bool has_suspicion(const NodeReport& report, NodeId node, Fault fault) {
   });
 }
 
+bool is_degraded(const NodeReport& report) {
+  return report.has_lossy_link || report.has_congested_link || report.has_cpu_shortage;
+}
+
 void remove_unknown_ids(NodeReport& report, const Topology& topology) {
   const auto is_unknown = [&](Member member) { return member.node.value >= topology.nodes.size(); };
   std::erase_if(report.suspicions,

@@ -98,6 +98,10 @@ struct NodeReport {
   // node retires, and only at the leader. Before kVersion6, it also advances at a retiring node,
   // and is present only with subscriptions.
   std::optional<Term> subscription_term;
+  bool has_cpu_shortage = false;    // By its own CpuShortageDetector.
+  bool has_congested_link = false;  // By its own LinkCongestionDetector.
+  // The suspects that have been unreachable for longer than a congested link explains.
+  std::vector<NodeId> confirmed_suspects;
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };
@@ -106,6 +110,9 @@ struct NodeReport {
 void add_suspicion(NodeReport& report, Suspicion suspicion);
 // Returns true if `report` suspects any incarnation of `node` of exactly `fault`.
 bool has_suspicion(const NodeReport& report, NodeId node, Fault fault);
+
+// Returns true if the process finds that its own machine or link delays or loses messages.
+bool is_degraded(const NodeReport& report);
 
 // Drops what concerns IDs outside `topology`. The sender may have a later view with more nodes.
 void remove_unknown_ids(NodeReport& report, const Topology& topology);

@@ -184,7 +184,9 @@ class OfflinePlanner {
                                   [](Fault fault) { return fault == Fault::kUnreachable; }));
     }
     return peer_reports_.has_lost_memory(member) || peer_reports_.is_promotion_stalled(member) ||
-           is_suspected_by_witness(member);
+           (is_suspected_by_witness(member) &&
+            !(peer_reports_.may_only_be_congested(member) &&
+              std::ranges::min(list_witness_suspicions(member)) < Fault::kUnreachable));
   }
 
   // The evidence that starts a seal also keeps every other proposer from cancelling it.
@@ -364,15 +366,19 @@ class OfflinePlanner {
         fmt::format("group {} is offline from epoch {}", group_id_, group_.seal.value().epoch));
   }
 
+  // Prefers a replica that is not degraded.
   [[nodiscard]] std::optional<Member> find_returning_replica() const {
+    std::optional<Member> best;
     for (const NodeId node : peer_reports_.get_members(group_id_)) {
       const Member process{node, peer_reports_.get_node(node).incarnation};
       if (peer_reports_.get_replication_report(process).is_at_seal &&
-          (builder_.is_admissible(process) || must_send_copy(process))) {
-        return process;
+          (builder_.is_admissible(process) || must_send_copy(process)) &&
+          (!best || (is_degraded(*peer_reports_.find_report(*best)) &&
+                     !is_degraded(*peer_reports_.find_report(process))))) {
+        best = process;
       }
     }
-    return std::nullopt;
+    return best;
   }
 
   void start_return(Seal& seal) {

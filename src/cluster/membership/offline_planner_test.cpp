@@ -137,5 +137,14 @@ TEST_F(OfflinePlannerTest, ReplicaWithABadDiskDoesNotReturn) {
   EXPECT_EQ(peer_reports_.change_view(), "unchanged");
 }
 
+TEST_F(OfflinePlannerTest, HealthyReplicaReturnsBeforeOneWithACpuShortage) {
+  complete_seal();
+  report_at_seal(3);
+  report_at_seal(4);
+  peer_reports_.get_report(3).has_cpu_shortage = true;
+  EXPECT_THAT(plan_view(peer_reports_.collect_peer_reports()).value().cause,
+              testing::StartsWith("node 4 has reached the seal"));
+}
+
 }  // namespace
 }  // namespace tessdb

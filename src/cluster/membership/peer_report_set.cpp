@@ -142,6 +142,17 @@ bool PeerReportSet::is_promotion_stalled(Member member) const {
          (state == LogState::kRestoring ? group.is_offline() : state >= LogState::kFarBehind);
 }
 
+bool PeerReportSet::may_only_be_congested(Member member) const {
+  const auto confirms_loss = [&](Member witness) {
+    const NodeReport* report = find_report(witness);
+    return report != nullptr && std::ranges::count(report->confirmed_suspects, member.node) > 0;
+  };
+  const PeerState& node = get_node(member.node);
+  return node.had_congested_link && !node.is_refusing && !has_lost_memory(member) &&
+         find_log_state(member) < LogState::kBlocked &&
+         std::ranges::none_of(view_.get_group(member.node).witnesses, confirms_loss);
+}
+
 // Among equals, the process that was suspended last has the shortest backlog.
 std::optional<Member> PeerReportSet::find_promotion_candidate(GroupId group_id) const {
   const GroupView& group = view_.groups[group_id.value];
@@ -154,8 +165,18 @@ std::optional<Member> PeerReportSet::find_promotion_candidate(GroupId group_id) 
       candidates.push_back(process);
     }
   }
+  // If those are lost after all, the group goes offline and returns with any of its replicas.
+  if (!candidates.empty() &&
+      std::ranges::all_of(group.live,
+                          std::bind_front(&PeerReportSet::may_only_be_congested, this)) &&
+      !has_one_unsealed_group(view_)) {
+    std::erase_if(candidates, [&](Member process) {
+      return find_report(process)->has_congested_link || find_report(process)->has_slow_link;
+    });
+  }
   const auto best = std::ranges::min_element(candidates, {}, [&](Member process) {
     return std::tuple(find_log_state(process), find_report(process)->is_draining,
+                      is_degraded(*find_report(process)),
                       -std::int64_t{group.get_suspension_term(process).value});
   });
   return best == candidates.end() ? std::nullopt : std::optional(*best);

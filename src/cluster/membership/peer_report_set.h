@@ -24,6 +24,7 @@ struct PeerState {
   bool has_inaccessible_disk = false;
   // The last process that answered, however long ago, has inherited the logs of the listed one.
   bool has_successor = false;
+  bool had_congested_link = false;  // By its last report, however old.
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.
@@ -56,7 +57,10 @@ class PeerReportSet {
   [[nodiscard]] std::optional<LogState> find_log_state(Member member) const;
   // Returns true if `member` is being promoted, and reports that it cannot serve soon.
   [[nodiscard]] bool is_promotion_stalled(Member member) const;
+  // Returns true if the congested link of the live node `member` can explain its silence so far.
+  [[nodiscard]] bool may_only_be_congested(Member member) const;
   // Returns the process of `group_id` that is not live and can take over soonest, if there is one.
+  // A node behind a slow link does not replace another one, because it would be replaced in turn.
   [[nodiscard]] std::optional<Member> find_promotion_candidate(GroupId group_id) const;
   // Returns the nodes of `group_id` that have the group's commits or may get them from its
   // witnesses, as far as is known. Without one, only a cluster recovery brings the group back.

@@ -31,6 +31,10 @@ class SlowLinkDetector {
 
   // Returns std::nullopt if the last window had no reply.
   [[nodiscard]] std::optional<Duration> get_link_delay() const { return link_delay_; }
+  // Precondition: `peer` has replied.
+  [[nodiscard]] Duration get_shortest_round_trip(NodeId peer) const {
+    return shortest_round_trips_.at(peer);
+  }
   [[nodiscard]] bool is_slow() const { return is_slow_; }
 
  private:
@@ -39,11 +43,15 @@ class SlowLinkDetector {
   struct Reply {
     Duration round_trip{};
     std::optional<Duration> peer_link_delay;
+    Duration queue_delay{};  // Its excess over the shortest round trip to the same peer.
   };
 
-  // Ends the window, and returns true if the link was slow in it.
-  bool measure_window();
-  void update_diagnosis(bool is_window_slow, bool is_live, TimePoint now);
+  // An idle link delays only some packets of a host that delays most of them under load.
+  enum class WindowState : std::uint8_t { kNormal, kJittery, kSlow };
+
+  // Ends the window.
+  WindowState measure_window();
+  void update_diagnosis(WindowState state, bool is_live, TimePoint now);
 
   const MembershipSettings& settings_;
   std::map<NodeId, Duration> shortest_round_trips_;
@@ -53,9 +61,10 @@ class SlowLinkDetector {
   DurationMean timer_delay_;
   TimePoint window_end_time_ = TimePoint::min();
   std::optional<Duration> link_delay_;
+  Duration usual_jitter_{};  // A moving average over the windows without a diagnosis.
   int slow_window_count_ = 0;
   bool is_slow_ = false;
-  std::optional<TimePoint> slow_time_;  // The end of the last slow window of a diagnosis.
+  std::optional<TimePoint> slow_time_;  // The end of the last abnormal window of a diagnosis.
   Duration backoff_{};
 };
 

@@ -6,6 +6,7 @@ namespace {
 constexpr int kSchedulingDelayRatio = 5;
 constexpr int kToleratedRoundTripCount = 4;
 constexpr int kAveragedWindowCount = 4;
+constexpr int kRecoveryRatio = 4;
 
 }  // namespace
 
@@ -28,7 +29,10 @@ void SlownessDetector::finish_window(const MembershipSettings& settings,
                               peer_delay >= kSchedulingDelayRatio * settings.slow_node_delay;
   slow_window_count_ = is_peer_late && delays_commits ? slow_window_count_ + 1 : 0;
   // A removed peer delays no commit, so only its scheduling delay shows whether it has recovered.
-  if (slow_window_count_ >= kWindowCount || (is_slow(now) && is_peer_late)) {
+  // Without its load, a host that still withholds the core delays it less.
+  const bool is_still_late = peer_delay >= tolerated_delay / kRecoveryRatio &&
+                             peer_delay >= kSchedulingDelayRatio * own_scheduling_delay / 2;
+  if (slow_window_count_ >= kWindowCount || (is_slow(now) && is_still_late)) {
     slow_until_ = now + settings.max_readmission_delay;
   }
 }

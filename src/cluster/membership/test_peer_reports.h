@@ -100,7 +100,8 @@ class TestPeerReports {
           {.incarnation = process.incarnation,
            .report = process.is_answering ? &process.report : nullptr,
            .is_replaced = listed != nullptr && listed->incarnation != process.incarnation,
-           .is_refusing = process.is_refusing && !process.is_answering});
+           .is_refusing = process.is_refusing && !process.is_answering,
+           .had_congested_link = process.report.has_congested_link});
     }
     return {view_, {proposer}, std::move(nodes)};
   }

@@ -63,7 +63,8 @@ bool ViewBuilder::can_store_log(Member member) const {
 
 bool ViewBuilder::is_slow(Member member) const {
   const NodeReport* report = peer_reports_.find_report(member);
-  return report != nullptr && (report->has_slow_link || get_health(member).fault == Fault::kSlow);
+  return report != nullptr && (report->has_slow_link || report->has_cpu_shortage ||
+                               get_health(member).fault == Fault::kSlow);
 }
 
 bool ViewBuilder::has_connected(const std::vector<Member>& members) const {

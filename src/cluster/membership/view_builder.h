@@ -27,7 +27,7 @@ class ViewBuilder {
   [[nodiscard]] bool is_healthy(Member member) const;
   // Returns true if it is healthy, and its disk can store the log of another group.
   [[nodiscard]] bool can_store_log(Member member) const;
-  // Returns true if `member` reports a slow link, or another process finds it slow.
+  // Returns true if `member` reports a slow link or a CPU shortage, or a process finds it slow.
   [[nodiscard]] bool is_slow(Member member) const;
   [[nodiscard]] bool has_connected(const std::vector<Member>& members) const;
   [[nodiscard]] bool is_arbitrator_resigning() const;

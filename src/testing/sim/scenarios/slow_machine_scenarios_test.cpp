@@ -318,5 +318,84 @@ TEST_P(SlowMachineScenarioTest, SlowNodeIsNotReplacedByASlowerArbitrator) {
   EXPECT_TRUE(is_live(kB));
 }
 
+TEST_P(SlowMachineScenarioTest, SlowLastReplicaReturnsFromASealInFewViews) {
+  start_cluster();
+  crash_nodes(peers_);
+  wait_until_removed(peers_);
+  const auto run_slowly = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 25ms) {
+      get_simulation().pause_process(kA, 20ms, PauseKind::kDescheduled);
+      run_for(25ms);
+    }
+  };
+  run_slowly(6s);
+  const int& cancellation_count =
+      count_deliveries<ChosenView>([](const auto&, const ChosenView& chosen) {
+        return chosen.proposal.cause.find("cancelled the return") != std::string::npos;
+      });
+  for (int count = 0; count < 3; ++count) {
+    pause_nodes({kA}, 800ms);
+    run_for(800ms);
+    run_slowly(3s);
+  }
+  EXPECT_EQ(get_counter("group_returns_total"), 3);
+  EXPECT_EQ(cancellation_count, 0);
+}
+
+TEST_P(SlowMachineScenarioTest, CongestedLastReplicaGetsNoWitnessSuspended) {
+  start_cluster();
+  crash_nodes(peers_);
+  wait_until_removed(peers_);
+  set_link_delay(kA, {10ms, 20ms});
+  run_for(2s);
+  const std::int64_t suspension_count = get_counter("node_suspensions_total");
+  for (std::size_t index = 0; index < 4; ++index) {
+    // As after a full queue has dropped a packet twice.
+    get_network().block_direction(get_view().groups[0].witnesses.at(index % 2).node, kA);
+    run_for(600ms);
+    get_network().heal_partitions();
+    run_for(1s);
+  }
+  EXPECT_EQ(get_counter("node_suspensions_total"), suspension_count);
+  EXPECT_EQ(get_counter("group_outages_total"), 0);
+  commit_write();
+}
+
+TEST_P(SlowMachineScenarioTest, BrokenLinkOfACongestedLastReplicaIsRepaired) {
+  start_cluster();
+  crash_nodes(peers_);
+  wait_until_removed(peers_);
+  set_link_delay(kA, {10ms, 20ms});
+  run_for(2s);
+  get_network().block_direction(get_view().groups[0].witnesses.front().node, kA);
+  run_for(4s);
+  commit_write();
+}
+
+TEST_P(SlowMachineScenarioTest, CongestedReplicasAreNotPromotedInTurn) {
+  start_cluster();
+  for (const NodeId node : witnesses_) {
+    set_link_delay(node, {10ms, 20ms});
+  }
+  run_for(5s);
+  const auto get_group = [&] { return get_view().get_group(witnesses_.front()); };
+  const auto keep_peer_out = [&] {
+    get_network().block_direction(witnesses_.front(), witnesses_.back());
+    get_network().block_direction(witnesses_.back(), witnesses_.front());
+  };
+  keep_peer_out();
+  run_for(3s);
+  ASSERT_EQ(get_group().live.size(), 1);
+  const NodeId replica = get_group().live.front().node;
+  for (int count = 0; count < 4; ++count) {
+    get_network().block_direction(replica, get_group().witnesses.at(0).node);
+    run_for(600ms);
+    get_network().heal_partitions();
+    keep_peer_out();
+    run_for(1s);
+    ASSERT_TRUE(is_live(replica)) << count;
+  }
+}
+
 }  // namespace
 }  // namespace tessdb::sim
