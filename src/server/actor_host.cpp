@@ -7,7 +7,6 @@
 #include "common/cpu_affinity.h"
 #include "common/resource_limits.h"
 #include "server/descriptor_limit.h"
-#include "server/thread_usage.h"
 
 namespace tessdb {
 namespace {
@@ -88,6 +87,7 @@ Status ActorHost::listen(std::vector<ActorIndex> actor_indexes, FileSystem* shar
     TESSDB_ASSIGN_OR_RETURN(mailbox, Mailbox::create());
     mailboxes_[actor_index] = mailbox;
     thread_ids_[actor_index] = 0;
+    usage_meters_.try_emplace(actor_index);
   }
   NetworkSettings settings = fit_connection_limits(config_, get_descriptor_limit());
   if (const double cpu_count = apply_cgroup_limits({.cpu_count = HUGE_VAL}, "/").cpu_count;
@@ -236,15 +236,16 @@ std::map<std::string, std::int64_t> ActorHost::collect_metrics() const {
 }
 
 std::optional<ThreadProgress> ActorHost::get_thread_progress(ActorIndex actor_index) const {
-  const std::optional<Duration> cpu_time = thread_ids_.contains(actor_index)
-                                               ? read_thread_cpu_time(thread_ids_.at(actor_index))
-                                               : std::nullopt;
-  if (!cpu_time) {
+  const std::optional<ThreadUsage> usage =
+      thread_ids_.contains(actor_index)
+          ? usage_meters_.at(actor_index).read_usage(thread_ids_.at(actor_index), read_clock())
+          : std::nullopt;
+  if (!usage) {
     return std::nullopt;
   }
-  const Duration busy_time = loops_.at(actor_index)->get_busy_time();
-  return ThreadProgress{*cpu_time, loops_.at(actor_index)->get_iteration_count(), busy_time,
-                        busy_time - *cpu_time};
+  const EpollEventLoop& loop = *loops_.at(actor_index);
+  return ThreadProgress{usage->cpu_time, loop.get_iteration_count(), loop.get_busy_time(),
+                        usage->descheduled_time};
 }
 
 Duration ActorHost::get_unix_time(TimePoint /*now*/) const {

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "io/multiplexer_pool.h"
+#include "server/thread_usage.h"
 
 namespace tessdb {
 
@@ -90,6 +91,7 @@ class ActorHost final : public ProcessControl {
   std::latch running_workers_;
   std::map<ActorIndex, ActorContext> contexts_;
   std::map<ActorIndex, std::atomic<pid_t>> thread_ids_;  // 0 until the thread runs.
+  mutable std::map<ActorIndex, ThreadUsageMeter> usage_meters_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_restart_requested_ = false;
   std::atomic<bool> is_char_migration_requested_ = false;

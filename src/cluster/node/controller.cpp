@@ -69,6 +69,10 @@ void Controller::handle_message(const Message& message, TimePoint now) {
     dispatch_message<CpuReport>(message, [&](const CpuReport& report) {
       load_monitor_.handle_cpu_report(message.sender.node, report);
     });
+  } else if (message.type == CpuWaitReport::kType) {
+    dispatch_message<CpuWaitReport>(message, [&](const CpuWaitReport& report) {
+      load_monitor_.handle_wait_report(message.sender.node, report, now);
+    });
   } else if (message.type == WorkerProgressQuery::kType) {
     dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {
       answer_progress_query(context_, message.sender, query.actor_index);
@@ -112,6 +116,7 @@ TimePoint Controller::poll(TimePoint now) {
     deadline = changes != admin_requests.placement_changes ? now : deadline;
     admin_requests.placement_changes = std::move(changes);
     admin_requests.placement_view = view->number;
+    admin_requests.has_cpu_shortage = load_monitor_.get_shortage() != CpuShortage::kNone;
   }
   deadline = std::min(deadline, site_.poll(now));
   EpochNotification epochs;

@@ -6,6 +6,24 @@
 #include <cmath>
 
 namespace tessdb {
+namespace {
+
+// A last replica has no peer to compare itself with, so the preceding groups report to it.
+std::vector<NodeId> list_wait_report_receivers(const View& view, NodeId sender) {
+  constexpr std::size_t kReferenceGroupCount = 2;
+  std::vector<NodeId> receivers = view.topology.list_peers(sender);
+  for (std::size_t offset = 1; offset <= std::min(kReferenceGroupCount, view.groups.size() - 1);
+       ++offset) {
+    const GroupView& group =
+        view.groups[(view.topology.get_group(sender).value + offset) % view.groups.size()];
+    if (group.live.size() == 1) {
+      receivers.push_back(group.live.front().node);
+    }
+  }
+  return receivers;
+}
+
+}  // namespace
 
 LoadMonitor::LoadMonitor(const ActorContext& context)
     : context_(context),
@@ -42,32 +60,72 @@ void LoadMonitor::handle_cpu_report(NodeId sender, const CpuReport& report) {
   }
 }
 
-CpuUsage LoadMonitor::measure_cpu_usage(TimePoint now) {
+std::pair<CpuUsage, CpuWaitReport> LoadMonitor::measure_cpu_usage(TimePoint now) {
   const auto elapsed = 1.0 * std::max(now - std::exchange(progress_time_, now),
                                       context_.config.placement.load_interval);
   CpuUsage usage;
+  CpuWaitReport wait;
   for (std::uint32_t index = 0; index < worker_progress_.size(); ++index) {
     const ThreadProgress current = context_.process.get_thread_progress(kFirstWorkerActor + index)
                                        .value_or(worker_progress_[index]);
     const ThreadProgress previous = std::exchange(worker_progress_[index], current);
-    if (const double share = (current.descheduled_time - previous.descheduled_time) / elapsed;
+    const double busy_share = (current.busy_time - previous.busy_time) / elapsed;
+    const double cpu_share = (current.cpu_time - previous.cpu_time) / elapsed;
+    const double wait_share = (current.descheduled_time - previous.descheduled_time) / elapsed;
+    // The rest of the wait was outside the iterations.
+    if (const double share = std::min(wait_share, busy_share - cpu_share);
         share > usage.descheduled_share) {
-      usage = {(current.busy_time - previous.busy_time) / elapsed, share};
+      usage = {busy_share, share};
+    }
+    if (wait_share >= wait.wait_share) {
+      wait = {wait_share, std::max(cpu_share, busy_share - wait_share)};
     }
   }
-  return usage;
+  return {usage, wait};
+}
+
+std::vector<CpuWaitReport> LoadMonitor::list_wait_references(const View& view,
+                                                             TimePoint now) const {
+  const TimePoint min_time = now - 3 * context_.config.placement.load_interval;
+  std::vector<CpuWaitReport> peer_reports;
+  std::vector<CpuWaitReport> other_reports;
+  for (const Member member : list_live_nodes(view)) {
+    if (const auto entry = wait_reports_.find(member.node);
+        entry != wait_reports_.end() && entry->second.second >= min_time) {
+      const bool is_peer =
+          view.topology.get_group(member.node) == view.topology.get_group(context_.self.node);
+      (is_peer ? peer_reports : other_reports).push_back(entry->second.first);
+    }
+  }
+  return peer_reports.empty() ? other_reports : peer_reports;
+}
+
+void LoadMonitor::update_wait_shortage(const View& view, CpuWaitReport report, TimePoint now) {
+  const CpuShortage previous_shortage = get_shortage();
+  wait_detector_.record_interval(report, list_wait_references(view, now));
+  if (get_shortage() > previous_shortage) {
+    spdlog::warn(
+        "giving up primaries: a worker waits for a core {:.0f}% of the time, and runs {:.0f}%",
+        100 * report.wait_share, 100 * report.run_share);
+  }
+  if (view.active_version >= kVersion6) {
+    for (const NodeId receiver : list_wait_report_receivers(view, context_.self.node)) {
+      context_.transport.send(get_control_endpoint(receiver), report, Urgency::kDeferred);
+    }
+  }
 }
 
 void LoadMonitor::send_cpu_report(const View& view, TimePoint now) {
-  const CpuUsage usage = measure_cpu_usage(now);
+  const auto [usage, wait] = measure_cpu_usage(now);
+  update_wait_shortage(view, wait, now);
   std::vector<NodeId> receivers = view.topology.list_peers(context_.self.node);
   double lowest_share = usage.descheduled_share;
   for (const NodeId peer : receivers) {
     lowest_share = std::min(lowest_share, descheduled_shares_[peer]);
   }
-  const CpuShortage previous_shortage = shortage_detector_.get_shortage();
+  const CpuShortage previous_shortage = get_shortage();
   shortage_detector_.record_interval(usage, lowest_share);
-  const CpuReport report{usage.descheduled_share, shortage_detector_.get_shortage()};
+  const CpuReport report{usage.descheduled_share, get_shortage()};
   if (report.shortage > previous_shortage) {
     spdlog::warn(
         "giving up primaries: a worker waits for a core {:.0f}% of the time, and a peer's {:.0f}%",
