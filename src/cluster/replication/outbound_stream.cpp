@@ -5,6 +5,10 @@ namespace {
 
 // A slow copy sends smaller pieces instead of fewer, because each one delays requests.
 constexpr Duration kMaxPieceInterval = 2ms;
+// Beyond max_batches_in_flight, a required follower gets this many batches in a round trip, but at
+// most one in each interval. On a faster network, an acknowledgement comes sooner.
+constexpr int kBatchesPerRoundTrip = 8;
+constexpr Duration kMinBatchInterval = 250us;
 
 }  // namespace
 
@@ -75,7 +79,13 @@ bool OutboundStream::send_learner_batch(Barrier barrier, TimePoint now) {
   return true;
 }
 
-bool OutboundStream::can_send_batch(bool is_required, bool has_sent_batch) const {
+// The batches in flight span one round trip, so a stalled follower gets ever fewer.
+TimePoint OutboundStream::get_next_batch_time() const {
+  return sent_.time +
+         std::max(kMinBatchInterval, (sent_.time - in_flight_.front().time) / kBatchesPerRoundTrip);
+}
+
+bool OutboundStream::can_send_batch(bool is_required, bool has_sent_batch, TimePoint now) const {
   const ReplicationSettings& settings = context_.settings;
   if (in_flight_.empty()) {
     return true;
@@ -95,14 +105,18 @@ bool OutboundStream::can_send_batch(bool is_required, bool has_sent_batch) const
   // Only a batch that reaches the tail carries the barrier and the relayed frames. If a rest always
   // waited for a full piece, a stream with many batches in flight would release no reply.
   return in_flight_.size() < settings.max_batches_in_flight || is_copying() ||
-         (is_required && has_sent_batch) || count_unsent_bytes() >= settings.copy_piece_bytes;
+         (is_required && (has_sent_batch || now >= get_next_batch_time())) ||
+         count_unsent_bytes() >= settings.copy_piece_bytes;
 }
 
 TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePoint now) {
   bool has_reached_quota = false;
   bool has_sent_batch = false;
-  while ((sent_.lsn < log_.get_tail().lsn || (is_required && sent_.barrier < barrier)) &&
-         can_send_batch(is_required, has_sent_batch) && !has_reached_quota) {
+  const auto has_unsent_batch = [&] {
+    return sent_.lsn < log_.get_tail().lsn || (is_required && sent_.barrier < barrier);
+  };
+  while (has_unsent_batch() && can_send_batch(is_required, has_sent_batch, now) &&
+         !has_reached_quota) {
     if (is_required) [[likely]] {
       send_batch(context_.settings.copy_piece_bytes, barrier, now);
     } else if (!send_learner_batch(barrier, now)) {
@@ -115,7 +129,8 @@ TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePo
   if (is_required) [[likely]] {
     backlog_bytes_ = 0;
     link_.reset();
-    return send_probe(now);
+    const TimePoint batch_time = has_unsent_batch() ? get_next_batch_time() : kNever;
+    return std::min(send_probe(now), batch_time > now ? batch_time : kNever);
   }
   backlog_bytes_ = count_unsent_bytes();
   const TimePoint send_time = update_link().get_send_time(now);
@@ -189,7 +204,7 @@ TimePoint OutboundStream::continue_copy(TimePoint now) {
   const std::size_t allowed_bytes =
       std::min(max_piece_bytes, update_link().get_piece_allowance(now));
   if (sent_.lsn < log_.get_tail().lsn || allowed_bytes == 0 ||
-      !can_send_batch(/*is_required=*/false, /*has_sent_batch=*/false)) {
+      !can_send_batch(/*is_required=*/false, /*has_sent_batch=*/false, now)) {
     return deadline;
   }
   if (unpaced_copy_bytes_ >= max_piece_bytes) {

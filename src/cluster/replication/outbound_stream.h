@@ -88,7 +88,9 @@ class OutboundStream {
   LearnerLink& update_link();
   // Returns false, and sends nothing, if the batch must wait for `link_`.
   bool send_learner_batch(Barrier barrier, TimePoint now);
-  [[nodiscard]] bool can_send_batch(bool is_required, bool has_sent_batch) const;
+  // Precondition: a message is in flight.
+  [[nodiscard]] TimePoint get_next_batch_time() const;
+  [[nodiscard]] bool can_send_batch(bool is_required, bool has_sent_batch, TimePoint now) const;
   [[nodiscard]] std::uint64_t count_unsent_bytes() const {
     return log_.get_buffer().count_bytes_after(sent_.lsn);
   }

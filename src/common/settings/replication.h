@@ -41,7 +41,8 @@ struct ReplicationSettings {
     visit("learner_window_bytes", learner_window_bytes,
           "Unacknowledged data in flight to a joining replica");
     visit("max_batches_in_flight", max_batches_in_flight,
-          "Unacknowledged batches above which only full batches are sent to a replica");
+          "Unacknowledged batches above which further ones are full, or an eighth of a round trip "
+          "apart");
     visit("retransmit_interval", retransmit_interval,
           "Time without an acknowledgement after which a follower is probed");
     visit("learner_timeout", learner_timeout,

@@ -74,6 +74,17 @@ TEST_P(GuardLatencyScenarioTest, WriteTakesTwoRoundTripsWithoutCollectors) {
   EXPECT_LT(measure_median_round_trips(3), 2.4);
 }
 
+TEST_P(GuardLatencyScenarioTest, FrequentWritesDoNotWaitForTheReplicationWindow) {
+  options_.config.replication.copy_piece_bytes = ReplicationSettings().copy_piece_bytes;
+  options_.shape.group_count = 1;
+  start_cluster();
+  stop_load();
+  get_network().get_conditions().latency = {4ms, 4ms};
+  measure_writes(100);
+  const std::vector<double> latencies = measure_writes(200, 100us);
+  EXPECT_LT(latencies[180] / 8, 2.3);
+}
+
 TEST_P(GuardLatencyScenarioTest, WriteTakesThreeRoundTripsOn48Nodes) {
   options_.reserved_key_count = 512;
   EXPECT_LT(measure_median_round_trips(24), 3.5);
