@@ -29,3 +29,5 @@
 - **Open:** triggers and generated columns, which are no constraints. A restore checks no rows, by design.
 - **Tests:** `TableConstraintTest`, `TableConstraintModelTest`, `SqlRowValidatorTest`, `tests/gateway/test_other_writers.py`,
   `test_import_keeps_an_added_check`, and the scripts of TXN12, TXN13 and KB19.
+- **Follow-up:** the import of a table that refers to itself failed for children before their parents. `TopologicalSorter` orders its rows.
+  Retrying rejected rows would be quadratic for a chain. Test: `test_import_accepts_references_to_later_rows`.

@@ -20,6 +20,7 @@ namespace {
 constexpr std::size_t kQueuesPerPartition = 2;
 constexpr std::size_t kMaxBatchRowCount = 512;
 constexpr std::size_t kMaxBatchSize = kMiB;
+constexpr std::size_t kMaxUnsortedSize = 256 * kMiB;
 constexpr std::size_t kSealedBatchesPerQueue = 2;  // On average.
 // A batch with generated keys writes to all groups, so its queue stands for no particular one.
 constexpr std::size_t kQueuesPerWindowWithoutKeys = 8;
@@ -120,10 +121,33 @@ bool BulkLoader::would_reject_row(ByteView row) {
   decode_values(row, values);
   const PreparedTransaction& transaction =
       prepare_transaction(1, has_time_zone_check(table_), false, values);
-  return is_caused_by_a_row(client_.execute(transaction, values, {.is_dry_run = true}).get_code());
+  const ErrorCode code = client_.execute(transaction, values, {.is_dry_run = true}).get_code();
+  // Its parent may be among the unwritten rows.
+  return is_caused_by_a_row(code) && (code != ErrorCode::kCheckViolation || !sorter_.has_keys());
 }
 
 Status BulkLoader::add_row(ByteView row, std::uint64_t number) {
+  if (!sorter_.has_keys()) {
+    enqueue_row(row, number);
+    return error_;
+  }
+  unsorted_rows_.add_row(row, number);
+  if (unsorted_rows_.get_bytes().size() >= kMaxUnsortedSize) {
+    enqueue_unsorted_rows();
+  }
+  return error_;
+}
+
+void BulkLoader::enqueue_unsorted_rows() {
+  const RowList rows = std::exchange(unsorted_rows_, {});
+  for (const std::size_t index : sorter_.sort_parents_first(rows)) {
+    if (error_.is_ok()) {
+      enqueue_row(rows.get_row(index), rows.get_number(index));
+    }
+  }
+}
+
+void BulkLoader::enqueue_row(ByteView row, std::uint64_t number) {
   Queue& queue = choose_queue(row);
   queue.open_batch.add_row(row, number);
   if (queue.open_batch.size() == kMaxBatchRowCount ||
@@ -136,7 +160,6 @@ Status BulkLoader::add_row(ByteView row, std::uint64_t number) {
       poll_client(kRetryDelay);
     }
   }
-  return error_;
 }
 
 void BulkLoader::add_values(const std::vector<Value>& row) {
@@ -148,6 +171,7 @@ void BulkLoader::add_values(const std::vector<Value>& row) {
 }
 
 Status BulkLoader::flush_rows() {
+  enqueue_unsorted_rows();
   std::vector<Queue*> open_queues;
   for (Queue& queue : queues_) {
     if (!queue.open_batch.get_bytes().empty()) {
@@ -176,7 +200,7 @@ Status BulkLoader::finish() {
 }
 
 BulkLoader::Queue& BulkLoader::choose_queue(ByteView row) {
-  if (table_.is_reference) {
+  if (table_.is_reference || sorter_.has_keys()) {
     return queues_.front();
   }
   if (has_generated_key()) {

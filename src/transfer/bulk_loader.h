@@ -12,6 +12,7 @@
 #include "transfer/link_window.h"
 #include "transfer/load_window.h"
 #include "transfer/row_list.h"
+#include "transfer/topological_sorter.h"
 #include "transfer/zone_conditions.h"
 
 namespace tessdb::transfer {
@@ -56,6 +57,10 @@ class BulkLoader {
   // Precondition: no row has been added.
   void set_time_zone(absl::TimeZone zone) { time_zone_ = zone; }
 
+  // If `sorter` has keys, makes the loader send one batch at a time, and parents first.
+  // Precondition: no row has been added, and there is no log.
+  void set_sorter(TopologicalSorter sorter) { sorter_ = std::move(sorter); }
+
   // Makes `loader_count` loaders of the table together send as many batches at a time as one does.
   // Precondition: no row has been added.
   void share_concurrency(std::size_t loader_count) {
@@ -97,6 +102,8 @@ class BulkLoader {
   [[nodiscard]] std::size_t get_column_index(const std::string& name) const {
     return std::ranges::find(columns_, name) - columns_.begin();
   }
+  void enqueue_row(ByteView row, std::uint64_t number);
+  void enqueue_unsorted_rows();
   Queue& choose_queue(ByteView row);
   void seal_batch(Queue& queue);
   void schedule_first_batch(Queue& queue);
@@ -133,6 +140,8 @@ class BulkLoader {
   const UniqueKeySchema* added_key_ = nullptr;
   std::optional<absl::TimeZone> time_zone_;
   ImportLog* log_ = nullptr;
+  TopologicalSorter sorter_;
+  RowList unsorted_rows_;  // Only if it has keys.
   std::vector<Queue> queues_;
   std::size_t max_sent_batch_count_ = queues_.size();
   std::size_t loader_count_ = 1;

@@ -69,6 +69,9 @@ class CsvImport {
       TESSDB_ASSIGN_OR_RETURN(log,
                               ImportLog::open(client, table, converter.list_column_names(), path_));
       loader.set_log(log_.emplace(std::move(log)));
+    } else {
+      TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
+      loader.set_sorter({table, schema.sql_objects, converter.list_column_names()});
     }
     // The rows before an error in the file are still written.
     const Status input_status = load_chunks(client, converter, loader, sequences);

@@ -238,22 +238,21 @@ class RestoreSelector {
          absl::StrSplit(column.annotation, '\n', absl::SkipEmpty())) {
       const ColumnSchema original{.annotation = std::string(line)};
       ColumnSchema renamed;
-      if (auto keys = gateway::list_encoded_annotations<ForeignKey>(original, "foreign_key");
+      if (auto keys = list_encoded_annotations<ForeignKey>(original, "foreign_key");
           !keys.empty()) {
         if (!adapt_foreign_key(keys[0], table)) {
           continue;
         }
-        gateway::add_encoded_annotation(renamed, "foreign_key", keys[0]);
+        add_encoded_annotation(renamed, "foreign_key", keys[0]);
       }
-      for (const std::string& text :
-           gateway::list_encoded_annotations<std::string>(original, "generated")) {
-        gateway::add_encoded_annotation(renamed, "generated",
-                                        gateway::rename_qualifier(text, table, new_table));
+      for (const std::string& text : list_encoded_annotations<std::string>(original, "generated")) {
+        add_encoded_annotation(renamed, "generated",
+                               gateway::rename_qualifier(text, table, new_table));
       }
       for (gateway::StoredCheck& check :
-           gateway::list_encoded_annotations<gateway::StoredCheck>(original, "check")) {
+           list_encoded_annotations<gateway::StoredCheck>(original, "check")) {
         check.text = gateway::rename_qualifier(check.text, table, new_table);
-        gateway::add_encoded_annotation(renamed, "check", check);
+        add_encoded_annotation(renamed, "check", check);
       }
       lines.push_back(renamed.annotation.empty() ? original.annotation : renamed.annotation);
     }

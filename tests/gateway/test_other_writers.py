@@ -87,6 +87,22 @@ def test_import_keeps_a_partial_unique_index(connect, import_rows):
     assert connection.execute("SELECT count(*) FROM line WHERE is_active").fetchone() == (2000,)
 
 
+@pytest.mark.parametrize("statements", [
+    ["CREATE TABLE node (id serial PRIMARY KEY, parent int REFERENCES node, peer int, "
+     "FOREIGN KEY (peer) REFERENCES node)"],
+    ["CREATE TABLE node (id serial, parent int, peer int)", "ALTER TABLE node ADD PRIMARY KEY (id)",
+     "ALTER TABLE node ADD FOREIGN KEY (parent) REFERENCES node (id)"]], ids=["created", "added"])
+def test_import_accepts_references_to_later_rows(connect, import_rows, statements):
+    connection = connect()
+    for sql in statements:
+        connection.execute(sql)
+    rows = "".join(f"{key},{key - 1 or ''},{key // 2 or ''}\n" for key in range(20000, 0, -1))
+    error = import_rows("node", "id,parent,peer\n-1,-2,\n-2,-1,\n" + rows + "-3,-4,\n")
+    assert "line 20004" in error and "1 rows were rejected" in error
+    assert connection.execute("SELECT count(*) FROM node").fetchone() == (20002,)
+    assert connection.execute("INSERT INTO node DEFAULT VALUES RETURNING id").fetchone()[0] > 20000
+
+
 def test_commands_keep_the_rows_of_a_referenced_table(connect, shared_cluster):
     connection = connect()
     connection.execute("CREATE TABLE plan (id int PRIMARY KEY)")

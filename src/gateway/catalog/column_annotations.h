@@ -8,9 +8,6 @@
 
 namespace tessdb::gateway {
 
-using tessdb::add_encoded_annotation;
-using tessdb::list_encoded_annotations;
-
 inline SqlType get_sql_type(const ColumnSchema& column) {
   if (const std::vector<EnumType> types = list_encoded_annotations<EnumType>(column, "enum");
       !types.empty() && SqlType(column.get_type()) == SqlTypeId::kText) {
