@@ -6,4 +6,8 @@
 - **Rejected:** refusing it in stored functions. Each write of a table with such a trigger would fail as soon as a gateway is upgraded,
   and no session can have missed a notification. Delivering notifications is a feature.
 - **Cost:** a script that has the call must drop it.
-- **Tests:** `test_notifications_are_refused`, `test_stored_function_with_a_notification_keeps_running`, `kb17_*.py`.
+- **Twin, fixed:** after `set_config`, the rest of the statement kept its time zone. Evaluators now notice the change, and a statement
+  that can reach `set_config` is planned without the assumption of UTC.
+- **Open:** a write that waits for a lease (at most 1 s) or a large statement ignores `lock_timeout`. Not tried. A gateway cannot abandon a
+  commit, so it needs a flag in the protocol. Polling with `kExclusiveIfFree` would serialize the writers of a hot row.
+- **Tests:** `test_time_zone_applies_to_the_rest_of_the_calling_statement`, `test_notifications_are_refused`, `test_stored_function_with_a_notification_keeps_running`, `kb17_*.py`.

@@ -6,5 +6,7 @@
 - **Fix:** aggregates use the stored key. The value of such a subquery becomes an argument of the view, and the pushed filter refers to it.
   `IN (SELECT ...)` is not pushed, as in PostgreSQL.
 - **Twins, fixed:** equal aggregates shared their calls; an aggregate's `ORDER BY` repeated its argument's call; `VALUES` computed the rows beyond a `LIMIT`.
-- **Cost:** none.
-- **Tests:** `test_calls_match_postgres[aggregated]` and `[filtered]`, `plp48_*.py`.
+- **Second fix:** a `WITH` query that only subqueries read runs at its first use. One before a `WITH` query that writes still runs
+  first, because that write runs before the main query here and its function must not see it.
+- **Cost:** a function with such a query whose call writes is not compiled, and a condition on such a subquery is checked in the gateway.
+- **Tests:** `test_calls_match_postgres[aggregated]`, `[filtered]` and `[deferred]`, `plp48_*.py`.

@@ -68,8 +68,21 @@ CREATE FUNCTION count_wallets() RETURNS int LANGUAGE sql AS 'SELECT count(*)::in
      "SELECT * FROM (VALUES (pay(1)), (pay(2)), (pay(3))) v LIMIT 2",
      "SELECT count(*) FROM (SELECT 1 FROM generate_series(1, 5) n, LATERAL pay(n) p "
      "LEFT JOIN kind k ON k.id = p LIMIT 2) s"],
+    ["WITH p AS (SELECT pay(1)) SELECT CASE WHEN id > 9 THEN (SELECT * FROM p) END FROM wallet",
+     "WITH p AS (SELECT pay(2) v) SELECT (SELECT v + id FROM p), (TABLE p) v FROM wallet",
+     "WITH p AS (SELECT pay(3) v), q AS (SELECT v + 1 FROM p) "
+     "UPDATE wallet SET note = (SELECT * FROM q) WHERE id = 99",
+     "WITH p AS (SELECT pay(id) v FROM kind), q AS (SELECT sum(v) FROM p) "
+     "UPDATE wallet SET note = (SELECT * FROM q) WHERE kind = 1",
+     "WITH p AS (SELECT pay(5)) SELECT 1 UNION ALL SELECT * FROM p LIMIT 1",
+     "SELECT (WITH p AS (SELECT pay(k.id) v) SELECT CASE WHEN k.id > 1 THEN (SELECT v FROM p) END) "
+     "FROM kind k",
+     "WITH p AS (SELECT count_wallets() v) "
+     "INSERT INTO wallet (id, note) VALUES (7, (SELECT v FROM p)), (8, (SELECT v FROM p))",
+     "WITH p AS (SELECT count_wallets() v), w AS (INSERT INTO wallet VALUES (9)) "
+     "SELECT (SELECT v FROM p)"],
 ], ids=["sorted", "repeated", "unreached", "limited", "earlier_rows", "joined", "aggregated",
-        "filtered"])
+        "filtered", "deferred"])
 def test_calls_match_postgres(routines, statements):
     routines.define(SCHEMA)
     routines.connections[0].execute("ANALYZE")

@@ -98,6 +98,12 @@ struct JoinState {
   std::map<const Source*, RowBuffer> call_rows{};
 };
 
+// Of the queries before the main one.
+struct WithResults {
+  std::vector<std::optional<RowBuffer>> rows;
+  std::size_t byte_count = 0;
+};
+
 // Ends a streamed query whose reader needs no more rows.
 struct EndOfStream {
   const void* reader = nullptr;
@@ -140,22 +146,11 @@ class PlanExecutor final : public RowFunctionRunner {
   void begin_second_attempt() { is_second_attempt_ = true; }
 
   std::uint64_t run_queries(RowSink sink, std::uint64_t row_limit = UINT64_MAX) {
-    std::size_t result_bytes = 0;
-    for (const Query& query : std::span(plan_.queries).first(plan_.queries.size() - 1)) {
-      RowBuffer rows(query.output.columns.size());
-      if (query.is_streamed) {
-        results_.push_back(std::move(rows));
-        continue;
+    results_->rows.resize(plan_.queries.size() - 1);
+    for (std::size_t index = 0; index + 1 < plan_.queries.size(); ++index) {
+      if (!plan_.queries[index].is_streamed && !plan_.queries[index].is_deferred) {
+        run_with_query(index);
       }
-      run_query(query, [&](RowView row) {
-        rows.add_row(row);
-        check_rows(rows, "a WITH query");
-        check_buffer_size(result_bytes + rows.get_byte_count(), "the WITH clause",
-                          std::max(kMaxWithQueryBytes, context_.transaction.get_buffer_limit()));
-      });
-      result_bytes += rows.get_byte_count();
-      results_.push_back(std::move(rows));
-      context_.transaction.finish_query();
     }
     const std::uint64_t row_count = run_query(plan_.get_main_query(), sink, row_limit);
     triggers_.run_calls(context_);
@@ -206,6 +201,32 @@ class PlanExecutor final : public RowFunctionRunner {
  private:
   [[nodiscard]] RowWriter* find_row_writer() const {
     return row_writer_ != nullptr || parent_ == nullptr ? row_writer_ : parent_->find_row_writer();
+  }
+
+  void run_with_query(std::size_t index) {
+    RowBuffer rows(plan_.queries[index].output.columns.size());
+    run_query(plan_.queries[index], [&](RowView row) {
+      rows.add_row(row);
+      check_rows(rows, "a WITH query");
+      check_buffer_size(results_->byte_count + rows.get_byte_count(), "the WITH clause",
+                        std::max(kMaxWithQueryBytes, context_.transaction.get_buffer_limit()));
+    });
+    results_->byte_count += rows.get_byte_count();
+    results_->rows[index] = std::move(rows);
+    context_.transaction.finish_query();
+  }
+
+  // Runs a deferred query at its first use, with another evaluator because this one's is busy.
+  const RowBuffer& get_or_compute_result(std::size_t index) const {
+    if (!results_->rows[index]) {
+      ExpressionEvaluator evaluator =
+          context_.evaluator.make_nested(context_.evaluator.get_arguments());
+      PlanExecutor executor(plan_, context_.replace_evaluator(evaluator), parent_);
+      executor.results_ = results_;
+      executor.row_writer_ = row_writer_;
+      executor.run_with_query(index);
+    }
+    return results_->rows[index].value();
   }
 
   void run_subquery(const RowFunction& function, RowView arguments, RowSink sink) {
@@ -529,8 +550,8 @@ class PlanExecutor final : public RowFunctionRunner {
         state.call_rows.insert_or_assign(&source,
                                          compute_call_rows(*source.call, inputs[input_index]));
       }
-      const RowBuffer& result =
-          source.call ? state.call_rows.at(&source) : owner->results_[source.query_index];
+      const RowBuffer& result = source.call ? state.call_rows.at(&source)
+                                            : owner->get_or_compute_result(source.query_index);
       for (std::size_t index = 0; index < result.size(); ++index) {
         if (!consume_values(result[index])) {
           return;
@@ -580,7 +601,8 @@ class PlanExecutor final : public RowFunctionRunner {
   bool defers_rows_ = has_nested_statements(plan_);
   bool is_second_attempt_ = false;
   TriggerQueue triggers_;
-  std::vector<RowBuffer> results_;  // Of the queries before the main one.
+  WithResults own_results_;
+  WithResults* results_ = &own_results_;  // A deferred query has those of its statement.
 };
 
 // Replaces `rows` by the result. Only the execution shows whether a write must see its earlier rows

@@ -44,6 +44,14 @@ ExpressionEvaluator ExpressionEvaluator::make_nested(RowView arguments) const {
   return nested;
 }
 
+const FormatContext& ExpressionEvaluator::get_format_context() {
+  if (format_version_ != session_.get_format_version()) [[unlikely]] {
+    format_version_ = session_.get_format_version();
+    time_ = session_.get_format_context();
+  }
+  return time_;
+}
+
 Value ExpressionEvaluator::evaluate_expression(const SqlExpression& expression, RowView row) {
   return evaluate_part(expression, row, true);
 }
@@ -169,7 +177,7 @@ ValueView ExpressionEvaluator::apply_function(const SqlExpression& node) {
   if (!accepts_nulls(node) && std::ranges::any_of(arguments, &ValueView::is_null)) {
     return {};
   }
-  return keep_value(call_function(node, arguments, time_, session_));
+  return keep_value(call_function(node, arguments, get_format_context(), session_));
 }
 
 ValueView ExpressionEvaluator::evaluate_call(const SqlExpression& node, RowView arguments) {

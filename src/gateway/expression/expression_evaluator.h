@@ -39,18 +39,31 @@ class SessionContext {
   // Returns the first of `count` consecutive values.
   virtual std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
                                                 std::size_t count);
+
+  // Counts the changes of the result of get_format_context within statements.
+  [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
+
+ protected:
+  void increment_format_version() { ++format_version_; }
+
+ private:
+  std::uint32_t format_version_ = 0;
 };
 
 // Evaluates the expressions of one execution of a statement. Errors throw SqlError.
 class ExpressionEvaluator {
  public:
   ExpressionEvaluator(SessionContext& session, std::span<const Value> parameters)
-      : session_(session), time_(session.get_format_context()), parameters_(parameters) {}
+      : session_(session),
+        time_(session.get_format_context()),
+        format_version_(session.get_format_version()),
+        parameters_(parameters) {}
 
   // Returns an evaluator with the same parameters, for a subquery with these `arguments`.
   [[nodiscard]] ExpressionEvaluator make_nested(RowView arguments) const;
   [[nodiscard]] SessionContext& get_session() const { return session_; }
-  [[nodiscard]] const FormatContext& get_format_context() const { return time_; }
+  [[nodiscard]] RowView get_arguments() const { return arguments_; }
+  const FormatContext& get_format_context();
   void set_function_runner(RowFunctionRunner* runner) { function_runner_ = runner; }
 
   Value evaluate_expression(const SqlExpression& expression, RowView row = {});
@@ -94,6 +107,7 @@ class ExpressionEvaluator {
 
   SessionContext& session_;
   FormatContext time_;
+  std::uint32_t format_version_;  // Of `time_`.
   std::span<const Value> parameters_;
   RowView arguments_;
   RowFunctionRunner* function_runner_ = nullptr;

@@ -4,6 +4,7 @@
 #include "gateway/catalog/system_views.h"
 #include "gateway/expression/row_function.h"
 #include "gateway/expression/scalar_functions.h"
+#include "gateway/planner/query_effects.h"
 #include "gateway/planner/subquery_filter.h"
 #include "gateway/sql_error.h"
 
@@ -126,6 +127,10 @@ NamedValues FromClause::add_query_result(std::size_t query_index, const std::str
   if (!query.returns_rows) {
     throw SqlError(sqlstate::kFeatureNotSupported,
                    "WITH query \"{}\" does not have a RETURNING clause", query.name);
+  }
+  const bool has_calls = query_depth > 0 && depends_on_volatile_routine(owner->plan, query_index);
+  for (PlanningState* reader = &state_; has_calls && reader != owner; reader = reader->parent) {
+    reader->plan.reads_outer_calls = true;
   }
   return add_rows({.alias = alias, .query_depth = query_depth, .query_index = query_index},
                   query.output.columns);

@@ -2,6 +2,7 @@
 
 #include "gateway/expression/row_function.h"
 #include "gateway/planner/planning_state.h"
+#include "gateway/planner/query_effects.h"
 #include "gateway/sql_error.h"
 
 namespace tessdb::gateway {
@@ -66,6 +67,11 @@ std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const Sch
   }
   auto plan = std::make_shared<Plan>();
   PlanningState(schema, context, policy, *plan).plan_queries(statement, row_limit);
+  plan->is_sole_call = plan->calls_routines && is_sole_call(*plan);
+  if (context.assumes_utc && !plan->is_sole_call && can_change_setting(*plan, schema)) {
+    context.assumes_utc = false;
+    return plan_statement(statement, schema, std::move(context), policy, row_limit);
+  }
   const std::vector<SqlType>& types = context.parameter_types;
   if (const auto unknown = std::ranges::find(types, SqlType()); unknown != types.end()) {
     throw SqlError(sqlstate::kIndeterminateDatatype,
@@ -74,7 +80,6 @@ std::shared_ptr<const Plan> plan_statement(const ParseNode& statement, const Sch
   plan->parameter_types = std::move(context.parameter_types);
   plan->has_current_time_literal = context.has_current_time_literal;
   plan->assumes_utc = context.assumes_utc;
-  plan->is_sole_call = plan->calls_routines && is_sole_call(*plan);
   return plan;
 }
 

@@ -109,6 +109,8 @@ struct Query {
   bool has_only_column_effects = false;  // They are all in OutputPlan::columns.
   // It runs as the only source of the next query, which decides how many of its rows are computed.
   bool is_streamed = false;
+  // Only subqueries and other such queries read its result, so it runs when the first one does.
+  bool is_deferred = false;
   // Calls of routines for each written row, which run at the end of the statement.
   std::vector<TriggerCall> triggers;
   bool returns_rows = false;
@@ -137,6 +139,7 @@ struct Plan {
   bool has_subqueries = false;
   bool has_locking_subquery = false;
   bool calls_routines = false;
+  bool reads_outer_calls = false;  // It reads an outer WITH query that calls a volatile routine.
   // It only calls one routine and passes its rows on, so nothing can fail after that call.
   bool is_sole_call = false;
   // For CALL in a routine: the variable that receives each column.

@@ -222,6 +222,9 @@ ExpressionPointer PlanningState::plan_subquery(const ParseNode& select, const Na
   if (mode == CallMode::kExists && function.is_volatile) {
     discard_output_values(select, nested->queries.back().output);
   }
+  // Otherwise the gateway computes it in advance, which would run a deferred query.
+  function.is_volatile |=
+      nested->reads_outer_calls && mode != CallMode::kArray && scope.arguments.empty();
   if (function.columns.empty() && mode != CallMode::kExists) {
     throw_unsupported("a subquery without columns");
   }
@@ -243,7 +246,7 @@ ExpressionPointer PlanningState::plan_union(const ParseNode& select, const NameS
   std::vector<SqlType> first_types;
   for (const ParseNode& operand : list_union_operands(select)) {
     const std::shared_ptr<const Plan> nested = plan_nested(operand, scope, 0, first_types);
-    function.is_volatile |= has_plan_effect(*nested);
+    function.is_volatile |= has_plan_effect(*nested) || nested->reads_outer_calls;
     const ExpressionList& values =
         function.branches
             .emplace_back(RowFunction::Branch{nested, reference_output_columns(*nested)})

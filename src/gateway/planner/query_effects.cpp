@@ -79,32 +79,43 @@ QueryEffects list_effects(const Query& query) {
   return effects;
 }
 
-void collect_volatile_routines(const Query& query, std::set<RoutinePointer>& routines);
+using EffectVisitor = absl::FunctionRef<void(const SqlExpression&)>;
 
-void collect_volatile_routines(const ExpressionList& values, std::set<RoutinePointer>& routines) {
+void visit_effects(const Query& query, EffectVisitor visit);
+
+// Visits each part of `values` that has an effect, also within subqueries.
+void visit_effects(const ExpressionList& values, EffectVisitor visit) {
   for (const ExpressionPointer& value : values) {
-    if (!value->has_effect || !value->has_call) {
+    if (!value->has_effect) {
       continue;
     }
-    collect_volatile_routines(value->operands, routines);
+    visit(*value);
+    visit_effects(value->operands, visit);
     if (const RowFunction* function = value->row_function.get(); function != nullptr) {
-      if (function->routine && function->routine->is_volatile) {
-        routines.insert(function->routine);
-      }
       for (const RowFunction::Branch& branch : function->branches) {
         for (const Query& query : branch.plan->queries) {
-          collect_volatile_routines(query, routines);
+          visit_effects(query, visit);
         }
       }
     }
   }
 }
 
-void collect_volatile_routines(const Query& query, std::set<RoutinePointer>& routines) {
+void visit_effects(const Query& query, EffectVisitor visit) {
   const QueryEffects effects = list_effects(query);
   for (const ExpressionList* values : effects.list_phases()) {
-    collect_volatile_routines(*values, routines);
+    visit_effects(*values, visit);
   }
+}
+
+// `part` is a Query or an ExpressionList.
+void collect_volatile_routines(const auto& part, std::set<RoutinePointer>& routines) {
+  visit_effects(part, [&](const SqlExpression& value) {
+    const RowFunction* function = value.row_function.get();
+    if (function != nullptr && function->routine && function->routine->is_volatile) {
+      routines.insert(function->routine);
+    }
+  });
 }
 
 // `producers` can be streamed into `query`.
@@ -149,12 +160,54 @@ bool has_dependent_output(const Query& query, std::span<const Query> producers,
   });
 }
 
+bool reads_result(const Source& source, std::size_t query_index) {
+  return !source.read && !source.call && source.query_depth == 0 &&
+         source.query_index == query_index;
+}
+
 bool reads_only_result(const Query& query, std::size_t query_index) {
-  return query.sources.size() == 1 && !query.sources[0].read && !query.sources[0].call &&
-         query.sources[0].query_depth == 0 && query.sources[0].query_index == query_index;
+  return query.sources.size() == 1 && reads_result(query.sources[0], query_index);
+}
+
+// A WITH query that writes runs before the main query, so the queries before it cannot wait.
+void mark_deferred_queries(std::span<Query> queries) {
+  const auto first_effect = std::ranges::find_if(queries, &Query::has_effect) - queries.begin();
+  for (auto index = std::ssize(queries) - 2; index >= first_effect && !queries[index].write;
+       --index) {
+    queries[index].is_deferred =
+        std::none_of(queries.begin() + index + 1, queries.end(), [&](const Query& reader) {
+          return !reader.is_deferred &&
+                 std::ranges::any_of(reader.sources, [&](const Source& source) {
+                   return reads_result(source, index);
+                 });
+        });
+  }
 }
 
 }  // namespace
+
+bool depends_on_volatile_routine(const Plan& plan, std::size_t query_index) {
+  std::set<RoutinePointer> routines;
+  for (std::size_t index = query_index + 1; index-- > 0 && !plan.queries[index].write;) {
+    collect_volatile_routines(plan.queries[index], routines);
+  }
+  return !routines.empty();
+}
+
+bool can_change_setting(const Plan& plan, const SchemaCache& schema) {
+  bool calls_set_config = false;
+  std::set<RoutinePointer> routines;
+  for (const Query& query : plan.queries) {
+    if (query.has_effect) {
+      visit_effects(query, [&](const SqlExpression& value) {
+        calls_set_config |= value.is_function(SqlFunction::kSessionCall) &&
+                            SessionFunction(value.index) == SessionFunction::kSetSetting;
+      });
+      collect_volatile_routines(query, routines);
+    }
+  }
+  return calls_set_config || find_routine_reach(routines, schema).changes_setting;
+}
 
 void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_counts,
                      const SchemaCache& schema) {
@@ -183,6 +236,9 @@ void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_count
     if (plan.calls_routines && std::ranges::any_of(producers, &Query::has_effect)) {
       plan.queries[index - 1].is_streamed = !query.write || query.writes_each_row;
     }
+  }
+  if (plan.calls_routines) {
+    mark_deferred_queries(plan.queries);
   }
 }
 

@@ -36,6 +36,7 @@ class ReachFinder {
     for (TokenReader reader(std::move(text)); !reader.is_at_end();) {
       reach_.has_side_effect |= reader.is_at_any({"insert", "update", "delete", "nextval", "setval",
                                                   "set_config", "notice", "warning", "info"});
+      reach_.changes_setting |= reader.is_at("set_config");
       if (!reader.is_at_name()) {
         reader.read_token();
         continue;

@@ -12,6 +12,7 @@ namespace tessdb::gateway {
 struct RoutineReach {
   std::set<std::string> table_names;
   bool has_side_effect = false;  // A write, a change of a sequence or a setting, or a notice.
+  bool changes_setting = false;
 };
 
 RoutineReach find_routine_reach(const std::set<RoutinePointer>& routines,

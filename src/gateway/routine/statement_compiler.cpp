@@ -50,7 +50,7 @@ SymbolicRows StatementCompiler::compile_plan(const ExpressionPointer& guard) {
         query.is_streamed &&
         std::any_of(&query + 1, &plan_.get_main_query() + 1,
                     [](const Query& reader) { return reader.output.limit != nullptr; });
-    const auto speculation = begin_speculation(compilation_, is_limited);
+    const auto speculation = begin_speculation(compilation_, is_limited || query.is_deferred);
     results_.push_back(compile_query(query, guard));
   }
   for (const auto& [query, row] : std::exchange(written_rows_, {})) {

@@ -71,7 +71,6 @@ Value SqlSession::get_last_commit_epoch() const {
   return last_commit_epoch_ ? Value(tessdb::to_string(*last_commit_epoch_)) : Value();
 }
 
-// The running SQL statement keeps its time zone, but not the next one of a function.
 Value SqlSession::apply_set_config(const std::vector<Value>& arguments) {
   if (arguments[0].is_null() || arguments[1].is_null()) {
     throw_unsupported("set_config with NULL");
@@ -83,14 +82,22 @@ Value SqlSession::apply_set_config(const std::vector<Value>& arguments) {
   }
   history_.invalidate_later();
   if (get_transaction().can_outlive_error()) {
-    get_transaction().add_undo_action(settings_.make_undo_action(setting));
+    get_transaction().add_undo_action([this, restore_value = settings_.make_undo_action(setting)] {
+      restore_value();
+      apply_changed_settings();
+    });
   }
   settings_.set_value(setting, std::string(arguments[1].get_string()),
                       arguments[2].get_view() == ValueView(true)
                           ? SessionSettings::Scope::kTransaction
                           : SessionSettings::Scope::kSession);
-  task_.set_lock_timeout(settings_.get_duration(Setting::kLockTimeout));
+  apply_changed_settings();
   return settings_.get_value(setting);
+}
+
+void SqlSession::apply_changed_settings() {
+  task_.set_lock_timeout(settings_.get_duration(Setting::kLockTimeout));
+  increment_format_version();
 }
 
 Value SqlSession::advance_sequence(const std::vector<Value>& arguments) {

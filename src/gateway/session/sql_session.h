@@ -168,6 +168,8 @@ class SqlSession final : public SessionContext {
   static bool is_last_commit_epoch_query(const Plan& plan);
   [[nodiscard]] Value get_last_commit_epoch() const;
   Value apply_set_config(const std::vector<Value>& arguments);
+  // Makes the running statement use the present settings.
+  void apply_changed_settings();
   Value advance_sequence(const std::vector<Value>& arguments);
   void take_advisory_lock(std::uint64_t key) override;
   Value call_session_function(SessionFunction function, ValueView argument) override;
