@@ -9,6 +9,16 @@
 #include "common/errors.h"
 
 namespace tessdb {
+namespace {
+
+// Returns true if a switch would only exchange the roles of the partition's replicas.
+bool keeps_all_replicas(const ReplicationContext& context, PartitionId partition) {
+  const Topology& topology = context.view.topology;
+  return !context.learner_hold.is_draining && !topology.get_target_group(partition) &&
+         topology.nodes[context.actor.self.node.value].stage == NodeStage::kActive;
+}
+
+}  // namespace
 
 Primary::Primary(ReplicationContext& context, PartitionId partition, ReplicaLog& log,
                  bool is_after_recovery)
@@ -437,7 +447,9 @@ TimePoint Primary::poll(bool is_steady, TimePoint now) {
     deadline = std::min(
         deadline, stream->send_batches(issued_barrier_, is_required(stream->get_follower()), now));
   }
-  is_switch_ready_ = get_switch_gate().update_readiness(is_switch_planned(), now);
+  const bool is_planned = is_switch_planned();
+  is_switch_ready_ = get_switch_gate().update_readiness(
+      is_planned, now, is_planned && keeps_all_replicas(context_, partition_));
   return std::min({deadline, copy_deadline_, check_required_learners(now)});
 }
 

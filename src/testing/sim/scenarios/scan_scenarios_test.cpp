@@ -92,6 +92,17 @@ TEST_P(ScanScenarioTest, SnapshotIsExactThroughSuspensionsOfEachReplica) {
   expect_exact_snapshot();
 }
 
+TEST_P(ScanScenarioTest, ResumedNodeGetsItsPrimariesBackDuringTheScan) {
+  start_cluster();
+  open_scan();
+  suspend_node(kA);
+  read_some_pages();
+  run_for(2s);
+  resume_node(kA);
+  wait_until("the return of the primaries", [&] { return has_primary(kA); });
+  expect_exact_snapshot();
+}
+
 TEST_P(ScanScenarioTest, SnapshotIsExactIfThePagesOfACrashedPrimaryWereLost) {
   start_cluster();
   open_scan();
