@@ -1,9 +1,15 @@
-// The tests link a second program with another definition of this function.
+// The tests link a second program with other definitions of these functions.
 
-#include "protocol/version.h"
+#include <algorithm>
+
+#include "protocol/log_version.h"
 
 namespace tessdb {
 
 VersionRange get_supported_versions() { return {kMinActiveVersion, kCurrentVersion}; }
+
+ProtocolVersion get_min_consumer_version(ProtocolVersion active_version) {
+  return std::min(active_version, kLogFormatVersion);
+}
 
 }  // namespace tessdb

@@ -1,5 +1,7 @@
 #include "cluster/log_reader/log_reader.h"
 
+#include "protocol/log_version.h"
+
 namespace tessdb {
 namespace {
 
@@ -55,8 +57,9 @@ bool LogReadService::handle_message(const Message& message, TimePoint now) {
               make_error(ErrorCode::kPermissionDenied, "user \"{}\" does not have the {} role",
                          message.user, has_records(request.kind) ? "write" : "admin")});
     } else {
+      consumer_versions_.record_read(request.max_version, now);
       waiting_reads_[{message.sender, request.reader_index, request.partition}] = {
-          request, now + kMaxEpochWait};
+          request, now + kMaxEpochWait, message.role == Role::kNode};
     }
   };
   const auto forward_reply = [&](const LogReadCompleted& completed) {
@@ -66,7 +69,8 @@ bool LogReadService::handle_message(const Message& message, TimePoint now) {
     finish_frame(output, offset);
   };
   return dispatch_message<ReadLogRequest>(message, handle_request) ||
-         dispatch_message<LogReadCompleted>(message, forward_reply);
+         dispatch_message<LogReadCompleted>(message, forward_reply) ||
+         consumer_versions_.handle_message(message, now);
 }
 
 void LogReadService::retain_log(const RetainLog& retention) {
@@ -75,7 +79,8 @@ void LogReadService::retain_log(const RetainLog& retention) {
   }
 }
 
-Status LogReadService::check_request(const ReadLogRequest& request, const View* view) const {
+Status LogReadService::check_request(const WaitingRead& read, const View* view) const {
+  const ReadLogRequest& request = read.request;
   const NodeId self = context_.self.node;
   if (view == nullptr) {
     return make_error(ErrorCode::kUnavailable, "{} is not a live replica", get_process_name(self));
@@ -84,10 +89,14 @@ Status LogReadService::check_request(const ReadLogRequest& request, const View* 
     return make_error(ErrorCode::kFailedPrecondition, "the cluster ID is {:016x}; expected {:016x}",
                       request.cluster_id, view->cluster_id);
   }
-  if (request.max_version < view->active_version) {
+  // A standby also takes over the active version.
+  if (const ProtocolVersion min_version = read.is_from_server
+                                              ? view->active_version
+                                              : get_min_consumer_version(view->active_version);
+      request.max_version < min_version) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the highest version of the consumer is {}; expected the active version {}",
-                      request.max_version, view->active_version);
+                      "the highest version of the consumer is {}; expected at least {}",
+                      request.max_version, min_version);
   }
   if (request.partition.value >= view->topology.get_partition_count() ||
       request.kind > LogReadKind::kRetainedRecords || request.reader_index >= kMaxLogReaderCount) {
@@ -114,7 +123,7 @@ TimePoint LogReadService::poll(const View* view, Epoch durable, Epoch stable,
   std::erase_if(waiting_reads_, [&](const auto& entry) {
     const Endpoint consumer = std::get<Endpoint>(entry.first);
     const ReadLogRequest& request = entry.second.request;
-    ReadLogReply reply{request.request_id, request.partition, check_request(request, view)};
+    ReadLogReply reply{request.request_id, request.partition, check_request(entry.second, view)};
     if (reply.status.is_ok()) {
       const Epoch final_epoch = request.needs_protection ? stable : durable;
       if (can_answer_read(request, final_epoch, subscriptions)) {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/durability/entry_compression.h"
+#include "cluster/log_reader/consumer_version_tracker.h"
 #include "cluster/log_reader/log_cursor.h"
 
 namespace tessdb {
@@ -48,18 +49,21 @@ class LogReadService {
   // epoch that no promotion loses either.
   TimePoint poll(const View* view, Epoch durable, Epoch stable,
                  const SubscriptionSummary& subscriptions, TimePoint now);
+  ConsumerVersionTracker& get_consumer_versions() { return consumer_versions_; }
 
  private:
   struct WaitingRead {
     ReadLogRequest request;
     TimePoint deadline;
+    bool is_from_server = false;
   };
 
-  [[nodiscard]] Status check_request(const ReadLogRequest& request, const View* view) const;
+  [[nodiscard]] Status check_request(const WaitingRead& read, const View* view) const;
 
   ActorContext context_;
   std::map<LogReadKey, WaitingRead> waiting_reads_;
   RetainLog retention_;
+  ConsumerVersionTracker consumer_versions_{context_};
 };
 
 }  // namespace tessdb

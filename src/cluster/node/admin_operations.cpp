@@ -6,6 +6,7 @@
 #include "cluster/node/recovery_estimate.h"
 #include "cluster/placement/reconfiguration.h"
 #include "cluster/standby/site_service.h"
+#include "protocol/log_version.h"
 
 namespace tessdb {
 namespace {
@@ -491,11 +492,29 @@ class Operation<FinalizeCommand> final : public OperationBase<FinalizeCommand> {
       return make_error(ErrorCode::kUnavailable, "no view activated version {} within {}", version,
                         describe_timeout());
     }
-    membership_.get_admin_requests().requested_version = version;
+    TESSDB_ASSIGN_OR_RETURN(are_consumers_ready, check_consumers(version, now));
+    if (are_consumers_ready) {
+      membership_.get_admin_requests().requested_version = version;
+    }
     return std::nullopt;
   }
 
  private:
+  // A consumer that has just been stopped counts for a while, so the error comes only after that.
+  Result<bool> check_consumers(ProtocolVersion version, TimePoint now) {
+    const ProtocolVersion min_version = get_min_consumer_version(version);
+    const std::optional<ProtocolVersion> lowest = site_.get_consumer_versions().poll_lowest_version(
+        membership_.get_topology().list_members(), start_time_, now);
+    if (lowest && *lowest < min_version &&
+        now >= start_time_ + ConsumerVersionTracker::kConsumerLifetime + 500ms) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the highest version of a running archive or consumer of a subscription "
+                        "is {}; expected at least {}; upgrade or stop it",
+                        *lowest, min_version);
+    }
+    return lowest && *lowest >= min_version;
+  }
+
   static Status make_standby_error(ProtocolVersion standby_version, ProtocolVersion version) {
     return make_error(
         ErrorCode::kFailedPrecondition,

@@ -36,6 +36,7 @@ class SiteService {
   [[nodiscard]] ProtocolVersion find_standby_version(TimePoint now) const {
     return primary_.find_standby_version(now);
   }
+  ConsumerVersionTracker& get_consumer_versions() { return log_reads_.get_consumer_versions(); }
   void fill_status(NodeStatus& status) const;
 
  private:

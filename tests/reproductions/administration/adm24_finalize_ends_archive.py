@@ -4,7 +4,6 @@ The manual finalizes first, upgrades applications afterwards, and says that a cl
 servers of the next release. The servers become the build's `tessdb_next_version`. Control: the
 operator does not finalize.
 """
-# Known issue: expected to fail.
 
 import signal
 import time
