@@ -62,7 +62,7 @@ class ChangeBatch {
 
   // The position after this batch.
   [[nodiscard]] Epoch get_epoch() const;
-  // The cluster's time at the end of that epoch.
+  // The cluster's time at the end of that epoch. It decreases only if that clock steps back.
   [[nodiscard]] Timestamp get_time() const;
   // An empty batch only advances the position.
   [[nodiscard]] bool is_empty() const;

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 
+import psycopg
 import pytest
 
 from harness.bench import load_workload, run_workload
@@ -168,6 +169,31 @@ def test_commands_check_their_input_and_the_role(start_stable_cluster):
                                      env=environments["read"])
     assert '"amount":1' in cluster.run_command("subscription", "read", "billing",
                                                env=environments["write"]).stdout
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_open_truncate_retains_no_log_and_its_rows_appear_at_its_commit(start_stable_cluster,
+                                                                        ending):
+    cluster = start_stable_cluster(
+        SMALL_LOG_SETTINGS | {"durability.max_retained_log_bytes": "1MiB"})
+    with open_gateway(cluster) as gateway, psycopg.connect(gateway.get_connection_string(),
+                                                           autocommit=True) as session:
+        gateway.run_psql("CREATE TABLE tariff (id int PRIMARY KEY)",
+                         "CREATE TABLE note (id int PRIMARY KEY, body text)")
+        cluster.run_command("subscription", "create", "billing", "--tables", "tariff")
+        session.execute("BEGIN")
+        session.execute("TRUNCATE tariff")
+        for key in range(12):
+            with session.cursor().copy("COPY tariff FROM STDIN") as copy:
+                copy.write(f"{key}\n")
+            gateway.run_psql(f"INSERT INTO note VALUES ({key}, '{os.urandom(60_000).hex()}')",
+                             f"UPDATE note SET body = reverse(body) WHERE id = {key}")
+            assert read_changes(cluster, "billing") == []
+            cluster.wait_for_durable_epochs(4)
+        session.execute(ending)
+    keys = [change["key"]["id"] for change in read_changes(cluster, "billing")
+            if change["operation"] == "insert"]
+    assert sorted(keys) == (list(range(12)) if ending == "COMMIT" else [])
 
 
 def test_stalled_subscription_fails_beyond_the_limit_and_commits_continue(start_stable_cluster):

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "common/time.h"
 #include "engine/program/catalog.h"
 #include "protocol/log_record.h"
 #include "tessdb/subscription.h"
@@ -26,7 +27,18 @@ struct ResumePoint {
   Epoch epoch;
   std::vector<LogMark> marks;  // Indexed by PartitionId.
   Catalog catalog;             // At the end of `epoch`.
+  // The writes up to `epoch` of each table that is staged then, and the last epoch without one.
+  std::map<TableId, std::string> staged_writes{};
+  Epoch unstaged_epoch = epoch;
 };
+
+// A resume point stays behind while the staged tables have more.
+inline constexpr std::size_t kMaxResumedStagedBytes = 512 << 10;
+
+// The times of the stream ignore a smaller step of the cluster's clock back. A batch ends on both
+// sides of a larger one, and of a longer epoch.
+inline constexpr Duration kMaxIgnoredStepBack = 1s;
+inline constexpr Duration kMaxOrdinaryEpochLength = 5s;
 
 struct SubscriptionIdentity {
   // Returns true if the changes of the table `table_name` are delivered.
@@ -55,7 +67,7 @@ struct BatchContents {
   Catalog catalog;  // At the end of `epoch`.
   // The last epoch up to `epoch` whose batch was not empty, or else the subscription's first one.
   Epoch last_change_epoch;
-  // It precedes `epoch` while the rows of a staged table are not published yet.
+  // It precedes `epoch` while many rows of a staged table are not published yet.
   std::shared_ptr<const ResumePoint> resume_point;
 };
 

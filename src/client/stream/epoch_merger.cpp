@@ -32,6 +32,7 @@ EpochMerger::EpochMerger(Start start, std::size_t partition_count)
       decoders_(partition_count),
       merged_(start.resume_point),
       resume_point_(std::move(start.resume_point)),
+      staged_writes_(merged_->staged_writes),
       position_(start.position),
       last_change_epoch_(start.last_change_epoch),
       time_(start.time) {
@@ -61,8 +62,12 @@ Result<std::shared_ptr<const BatchContents>> EpochMerger::merge_batch(const View
   };
   for (const Epoch closed = get_closed_epoch();
        merged_->epoch < closed &&
-       !((has_visible_step_ || has_hidden_change_) && can_end_batch());) {
-    TESSDB_RETURN_IF_ERROR(merge_epoch(find_next_epoch(closed)));
+       !((has_visible_step_ || has_hidden_change_ || has_clock_step_) && can_end_batch());) {
+    const Epoch epoch = limit_to_clock_step(find_next_epoch(closed), view, can_end_batch());
+    if (epoch == merged_->epoch) {
+      break;
+    }
+    TESSDB_RETURN_IF_ERROR(merge_epoch(epoch));
     if (merged_->epoch <= position_) {
       steps_.clear();
       has_hidden_change_ = false;
@@ -100,16 +105,41 @@ Epoch EpochMerger::find_next_epoch(Epoch closed_epoch) const {
   return closed_epoch;
 }
 
-// A partition without effects may have been offline, and have left the epoch much later.
-void EpochMerger::update_time(Epoch epoch) {
-  std::optional<Timestamp> first_end;
+Epoch EpochMerger::limit_to_clock_step(Epoch epoch, const View& view, bool can_end_batch) {
+  has_clock_step_ = false;
   for (const PartitionDecoder& decoder : decoders_) {
-    if (const std::optional<Timestamp> end = decoder.find_end_time(epoch)) {
-      first_end = std::min(first_end.value_or(*end), *end);
-      time_ = decoder.find_next_epoch() == epoch ? std::max(time_, *end) : time_;
+    if (const auto step = decoder.find_clock_step(epoch, view.restart_epochs);
+        step && step->second > merged_->epoch) {
+      has_clock_step_ = true;
+      epoch = step->first > merged_->epoch ? step->first
+              : can_end_batch              ? merged_->epoch
+                                           : step->second;
     }
   }
-  time_ = std::max(time_, first_end.value_or(time_));
+  return epoch;
+}
+
+// A partition without effects may have been offline, and have left the epoch much later. The nodes
+// follow a step of the clock at different times, so the time goes back only with the last one.
+void EpochMerger::update_time(Epoch epoch) {
+  std::optional<Timestamp> first_end;
+  Timestamp last_end = Timestamp::min();
+  Timestamp last_write_end = Timestamp::min();
+  for (const PartitionDecoder& decoder : decoders_) {
+    const std::optional<Timestamp> end = decoder.find_end_time(epoch);
+    last_end = std::max(last_end, end.value_or(time_));
+    if (end) {
+      first_end = std::min(first_end.value_or(*end), *end);
+      if (decoder.find_next_epoch() == epoch) {
+        last_write_end = std::max(last_write_end, *end);
+      }
+    }
+  }
+  if (first_end) {
+    const bool has_stepped_back = last_end + kMaxIgnoredStepBack < time_;
+    has_clock_step_ |= has_stepped_back;
+    time_ = std::max({has_stepped_back ? *first_end : time_, *first_end, last_write_end});
+  }
 }
 
 // A catalog change is a barrier in every partition, so all have the same changes in each epoch.
@@ -202,7 +232,16 @@ void EpochMerger::set_merged_point(Epoch epoch, Catalog catalog) {
 
 std::shared_ptr<const BatchContents> EpochMerger::finish_batch() {
   position_ = merged_->epoch;
-  has_hidden_change_ = false;
+  has_hidden_change_ = has_clock_step_ = false;
+  std::size_t staged_bytes = 0;
+  for (const auto& [table, writes] : staged_writes_) {
+    staged_bytes += sizeof(table) + sizeof(std::size_t) + writes.size();
+  }
+  if (staged_bytes > 0 && staged_bytes <= kMaxResumedStagedBytes) {
+    resume_point_ = std::make_shared<const ResumePoint>(
+        ResumePoint{merged_->epoch, merged_->marks, merged_->catalog, staged_writes_,
+                    resume_point_->unstaged_epoch});
+  }
   if (std::exchange(has_visible_step_, false)) {
     last_change_epoch_ = position_;
   }

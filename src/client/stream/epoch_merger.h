@@ -16,7 +16,7 @@ class EpochMerger {
     std::shared_ptr<const ResumePoint> resume_point;
     Epoch position;  // The first batch follows this epoch, which is at least that of the point.
     Epoch last_change_epoch;
-    Timestamp time;  // A lower bound of the times of the batches.
+    Timestamp time;  // Of `position`.
   };
 
   EpochMerger(Start start, std::size_t partition_count);
@@ -39,6 +39,9 @@ class EpochMerger {
  private:
   std::shared_ptr<const BatchContents> find_first_resume_point(const View& view);
   [[nodiscard]] Epoch find_next_epoch(Epoch closed_epoch) const;
+  // Returns the last epoch up to `epoch` that the batch may include, which may be the merged one.
+  // Sets `has_clock_step_` if the batch must end there.
+  Epoch limit_to_clock_step(Epoch epoch, const View& view, bool can_end_batch);
   void update_time(Epoch epoch);
   // Appends the steps of `epoch` to `steps_`.
   Status merge_epoch(Epoch epoch);
@@ -49,7 +52,7 @@ class EpochMerger {
   std::shared_ptr<const SubscriptionIdentity> subscription_;
   std::vector<PartitionDecoder> decoders_;
   std::shared_ptr<const ResumePoint> merged_;
-  std::shared_ptr<const ResumePoint> resume_point_;  // The last one without staged tables.
+  std::shared_ptr<const ResumePoint> resume_point_;  // The last one whose staged writes fit.
   std::map<TableId, std::string> staged_writes_;
   Epoch position_;
   Epoch last_change_epoch_;
@@ -58,6 +61,7 @@ class EpochMerger {
   bool has_visible_step_ = false;
   // Those steps change the catalog or a sequence, which an archive must date exactly.
   bool has_hidden_change_ = false;
+  bool has_clock_step_ = false;
 };
 
 }  // namespace tessdb

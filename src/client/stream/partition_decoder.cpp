@@ -114,6 +114,27 @@ std::optional<Timestamp> PartitionDecoder::find_end_time(Epoch epoch) const {
   return Timestamp(std::chrono::microseconds(next->second));
 }
 
+std::optional<std::pair<Epoch, Epoch>> PartitionDecoder::find_clock_step(
+    Epoch last_epoch, const std::vector<Epoch>& restart_epochs) const {
+  Epoch previous_epoch;
+  std::int64_t previous_end = advances_.empty() ? 0 : advances_.front().second;
+  for (std::size_t index = 0; index + 1 < advances_.size() && advances_[index].first <= last_epoch;
+       ++index) {
+    const Epoch epoch = advances_[index].first;
+    const std::int64_t end = advances_[index + 1].second;
+    if (end == 0 || is_epoch_lost(restart_epochs, epoch)) {
+      continue;
+    }
+    if (const std::chrono::microseconds length(end - previous_end);
+        previous_end != 0 && (length < -kMaxIgnoredStepBack || length > kMaxOrdinaryEpochLength)) {
+      return std::pair(previous_epoch, epoch);
+    }
+    previous_epoch = epoch;
+    previous_end = end;
+  }
+  return std::nullopt;
+}
+
 std::size_t PartitionDecoder::get_buffered_bytes() const {
   return effect_bytes_ + marks_.size() * (sizeof(LogMark) + sizeof(advances_.front()));
 }

@@ -38,6 +38,10 @@ class PartitionDecoder {
   [[nodiscard]] std::optional<Epoch> find_next_epoch() const;
   // Returns when the partition left `epoch`, if that is known.
   [[nodiscard]] std::optional<Timestamp> find_end_time(Epoch epoch) const;
+  // Returns the first two consecutive epochs up to `last_epoch` between whose ends the clock has
+  // stepped. The first is Epoch{} if it is that of the last take_effects.
+  [[nodiscard]] std::optional<std::pair<Epoch, Epoch>> find_clock_step(
+      Epoch last_epoch, const std::vector<Epoch>& restart_epochs) const;
   [[nodiscard]] std::size_t get_buffered_bytes() const;
 
   // Removes and returns the effects of `epoch`, and drops the earlier ones.

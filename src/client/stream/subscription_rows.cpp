@@ -13,12 +13,23 @@ constexpr std::int64_t kFirstMarkPart = 1;
 constexpr std::int64_t kFirstCatalogPart = 4;
 constexpr std::int64_t kPartCount = kFirstCatalogPart + kMaxCatalogSize / kPartBytes + 2;
 
+// The rest has room for the marks of over 4,000 partitions.
+static_assert(kMaxResumedStagedBytes + 200 * kKiB <
+              (kFirstCatalogPart - kFirstMarkPart) * kPartBytes);
+
 // The `data` of part 0.
 struct SubscriptionHeader {
   static constexpr bool kIsExtensible = true;
   std::vector<std::string> tables;
   Epoch resume_epoch;
   Epoch last_change_epoch;
+};
+
+// In place of the marks alone. The library of 0.5.0 fails to decode it, and so omits no row.
+struct StagedMarks {
+  std::vector<LogMark> marks;
+  std::map<TableId, std::string> staged_writes;
+  Epoch unstaged_epoch;
 };
 
 // The operations of build_position_update that can fail.
@@ -133,7 +144,12 @@ RowRequest build_position_update(const BatchContents& batch, bool includes_catal
   } else {
     update.conflict_unless(column("catalog_version") == catalog_version);
   }
-  add_part_updates(request, name, kFirstMarkPart, point.marks);
+  if (point.staged_writes.empty()) {
+    add_part_updates(request, name, kFirstMarkPart, point.marks);
+  } else {
+    add_part_updates(request, name, kFirstMarkPart,
+                     StagedMarks{point.marks, point.staged_writes, point.unstaged_epoch});
+  }
   return request;
 }
 
@@ -201,18 +217,22 @@ Result<EpochMerger::Start> parse_subscription_read(const TransactionResult& resu
                       name);
   }
   const std::span<const ResultRow> parts = rows;
-  auto marks = decode_parts<std::vector<LogMark>>(
-      parts.subspan(kFirstMarkPart, kFirstCatalogPart - kFirstMarkPart));
-  auto catalog = decode_parts<Catalog>(parts.subspan(kFirstCatalogPart));
+  const auto mark_parts = parts.subspan(kFirstMarkPart, kFirstCatalogPart - kFirstMarkPart);
   const SubscriptionHeader header = parse_header(rows.front());
-  if (!marks || marks->empty() || !catalog || header.resume_epoch == Epoch{}) {
+  auto marks = decode_parts<std::vector<LogMark>>(mark_parts);
+  std::optional<StagedMarks> stored = marks
+                                          ? StagedMarks{*std::move(marks), {}, header.resume_epoch}
+                                          : decode_parts<StagedMarks>(mark_parts);
+  auto catalog = decode_parts<Catalog>(parts.subspan(kFirstCatalogPart));
+  if (!stored || stored->marks.empty() || !catalog || header.resume_epoch == Epoch{}) {
     return make_error(ErrorCode::kCorruption, "the rows of subscription '{}' are malformed", name);
   }
   return EpochMerger::Start{
       std::make_shared<const SubscriptionIdentity>(SubscriptionIdentity{
           name, rows.front()[kSubscriptionId].get_int64(), std::move(info.tables)}),
       std::make_shared<const ResumePoint>(
-          ResumePoint{header.resume_epoch, *std::move(marks), *std::move(catalog)}),
+          ResumePoint{header.resume_epoch, std::move(stored->marks), *std::move(catalog),
+                      std::move(stored->staged_writes), stored->unstaged_epoch}),
       info.position, header.last_change_epoch, info.position_time};
 }
 

@@ -80,6 +80,8 @@ bool ArchiveIndex::remove_expired_files(Timestamp time) {
       unlisted_files.push_back(segments.front().get_file_name());
       segments.erase(segments.begin());
     }
+    std::erase_if(clock_steps,
+                  [&](const ClockStep& step) { return step.after.epoch < needed_epoch; });
   }
   return backups.size() + segments.size() < file_count;
 }

@@ -48,6 +48,12 @@ struct ArchivedBackup {
   std::vector<std::string> staged_tables{};  // Those of which the file has the rows.
 };
 
+// Consecutive points between which the cluster's clock has gone back, or far ahead as in an outage.
+struct ClockStep {
+  ArchivePoint before;
+  ArchivePoint after;
+};
+
 // The points that can be restored without a gap.
 struct ArchiveRange {
   ArchivePoint first;
@@ -75,6 +81,7 @@ struct ArchiveIndex {
   // The names of files that the archive is about to list, or has given up. It removes only those
   // and its temporary files, because an operator's file can have a name of the same form.
   std::vector<std::string> unlisted_files{};
+  std::vector<ClockStep> clock_steps{};  // In the order of their epochs.
 };
 
 // Returns the newer of the two copies that is intact, or kNotFound if neither exists.

@@ -6,6 +6,7 @@
 #include "engine/program/hidden_tables.h"
 #include "engine/program/sequences.h"
 #include "engine/program/table_objects.h"
+#include "transfer/archive/clock_steps.h"
 #include "transfer/archive/row_changes.h"
 #include "transfer/archive/segment_file.h"
 #include "transfer/backup.h"
@@ -19,17 +20,22 @@ namespace {
 constexpr std::string_view kOutputName = "the temporary file in TMPDIR";
 constexpr std::size_t kSequenceValueIndex = 1;
 
-bool is_after_target(const ArchivePoint& point, const RecoveryTarget& target) {
-  const auto* epoch = std::get_if<Epoch>(&target);
-  const auto* time = std::get_if<Timestamp>(&target);
-  return (epoch != nullptr && point.epoch > *epoch) ||
-         (time != nullptr && point.get_time() > *time);
+struct TargetPoint {
+  RecoveryTarget value;
+  AscendingEpochs epochs;  // A time is compared only with theirs.
+};
+
+bool is_after_target(const ArchivePoint& point, const TargetPoint& target) {
+  const auto* epoch = std::get_if<Epoch>(&target.value);
+  const auto* time = std::get_if<Timestamp>(&target.value);
+  return (epoch != nullptr && point.epoch > *epoch) || point.epoch > target.epochs.last ||
+         (time != nullptr && point.epoch >= target.epochs.first && point.get_time() > *time);
 }
 
-bool reaches_target(const ArchivePoint& point, const RecoveryTarget& target) {
-  const auto* epoch = std::get_if<Epoch>(&target);
+bool reaches_target(const ArchivePoint& point, const TargetPoint& target) {
+  const auto* epoch = std::get_if<Epoch>(&target.value);
   return is_after_target(point, target) || (epoch != nullptr && point.epoch == *epoch) ||
-         target == RecoveryTarget(point.get_time());
+         (point.epoch >= target.epochs.first && target.value == RecoveryTarget(point.get_time()));
 }
 
 // A valid file may be the copy of another backup.
@@ -43,7 +49,7 @@ Status check_backup_epoch(const ArchivedBackup& backup, const BackupManifest& ma
 // Collects the changes from a backup to the target.
 class ChangeCollector final : public SegmentVisitor {
  public:
-  ChangeCollector(const ArchivedBackup& backup, const RecoveryTarget& target,
+  ChangeCollector(const ArchivedBackup& backup, const TargetPoint& target,
                   const std::set<std::string>& table_names)
       : backup_(backup), target_(target), table_names_(table_names), point_(backup.point) {}
 
@@ -147,7 +153,7 @@ class ChangeCollector final : public SegmentVisitor {
   }
 
   const ArchivedBackup& backup_;
-  const RecoveryTarget& target_;
+  const TargetPoint& target_;
   const std::set<std::string>& table_names_;
   Catalog catalog_;
   bool has_catalog_ = false;
@@ -335,7 +341,7 @@ Status collect_changes(const std::filesystem::path& directory, const ArchiveInde
 // Sets `is_backup_damaged` if an earlier backup may succeed.
 Result<ArchivePoint> extract_from_backup(const std::filesystem::path& directory,
                                          const ArchiveIndex& index, const ArchivedBackup& backup,
-                                         const RecoveryTarget& target,
+                                         const TargetPoint& target,
                                          const std::set<std::string>& table_names, int output,
                                          bool& is_backup_damaged) {
   const std::set<std::string> all_tables;
@@ -410,14 +416,18 @@ Result<RecoveryTarget> parse_recovery_target(std::string_view text) {
 }
 
 Result<ArchivePoint> extract_backup(const std::filesystem::path& directory,
-                                    const RecoveryTarget& target,
+                                    const RecoveryTarget& recovery_target,
                                     const std::set<std::string>& table_names, int output) {
   TESSDB_ASSIGN_OR_RETURN(index, read_archive_index(directory));
+  const auto* time = std::get_if<Timestamp>(&recovery_target);
+  TESSDB_ASSIGN_OR_RETURN(epochs,
+                          time != nullptr ? find_epochs_of_time(index, *time) : AscendingEpochs{});
+  const TargetPoint target{recovery_target, epochs};
   const std::vector<ArchiveRange> ranges = index.list_ranges();
   const auto range = std::ranges::find_if(ranges, [&](const ArchiveRange& candidate) {
-    return target.index() == 0 ? &candidate == &ranges.back()
-                               : !is_after_target(candidate.first, target) &&
-                                     reaches_target(candidate.last, target);
+    return recovery_target.index() == 0 ? &candidate == &ranges.back()
+                                        : !is_after_target(candidate.first, target) &&
+                                              reaches_target(candidate.last, target);
   });
   if (range == ranges.end()) {
     return make_error(ErrorCode::kNotFound, "the archive does not have that point; it has {}",

@@ -10,6 +10,7 @@
 #include "common/errors.h"
 #include "engine/program/hidden_tables.h"
 #include "engine/program/staged_table_name.h"
+#include "transfer/archive/clock_steps.h"
 #include "transfer/archive/segment_file.h"
 #include "transfer/backup.h"
 #include "transfer/change_pump.h"
@@ -189,6 +190,8 @@ class Archiver {
 
   Status archive_batch(const ChangeBatch& batch) {
     const BatchContents& contents = batch.get_contents();
+    const std::optional<ArchivePoint> previous_end =
+        index_.segments.empty() ? std::nullopt : std::optional(index_.segments.back().end);
     if (!writer_) {
       index_.unlisted_files.push_back(ArchivedSegment{position_}.get_file_name());
       TESSDB_RETURN_IF_ERROR(write_archive_index(options_.directory, index_));
@@ -203,6 +206,10 @@ class Archiver {
     }
     TESSDB_RETURN_IF_ERROR(writer_->append_batch(contents));
     index_.segments.back() = writer_->get_segment();
+    if (const ArchivePoint& end = index_.segments.back().end;
+        previous_end && is_clock_step(*previous_end, end)) {
+      index_.clock_steps.push_back({*previous_end, end});
+    }
     position_ = contents.epoch;
     last_batch_ = batch;
     has_unsaved_batch_ = true;
@@ -224,22 +231,27 @@ class Archiver {
     // The stream's time would start one backup after another while it catches up.
     const Timestamp now = client_.get_cluster_time();
     if (std::chrono::steady_clock::now() < retry_time_ ||
-        (has_backup && (has_finished_backup_ ||
-                        now < index_.backups.back().point.get_time() + options_.backup_interval))) {
+        (has_backup && (has_finished_backup_ || is_last_backup_recent(now)))) {
       return false;
     }
     const ArchivePoint point = index_.segments.back().end;
     if (std::ranges::all_of(batch.catalog.get_tables(),
                             [](const auto& entry) { return is_hidden_table(entry.first); })) {
-      if (has_backup &&
-          index_.backups.back().point.get_time() + options_.backup_interval > point.get_time()) {
+      if (has_backup && is_last_backup_recent(point.get_time())) {
         return false;
       }
       add_backup({point, point.epoch, false});
     } else {
-      backup_.emplace(client_, options_, batch.resume_point->epoch);
+      backup_.emplace(client_, options_, batch.resume_point->unstaged_epoch);
     }
     return true;
+  }
+
+  // The time of the backup is later than `now` if the clock has stepped back.
+  [[nodiscard]] bool is_last_backup_recent(Timestamp now) const {
+    const auto age = now - index_.backups.back().point.get_time();
+    return age < options_.backup_interval &&
+           -age < std::max<Duration>(options_.backup_interval, kMaxOrdinaryEpochLength);
   }
 
   // Returns the epoch after which the segments have no gap.
@@ -296,8 +308,8 @@ class Archiver {
     }
     TESSDB_RETURN_IF_ERROR(writer_->sync_file());
     const bool has_expired_files =
-        !backup_ && index_.remove_expired_files(std::chrono::floor<std::chrono::microseconds>(
-                        last_batch_->get_time() - options_.retention));
+        !backup_ && index_.remove_expired_files(subtract_age(
+                        index_.clock_steps, last_batch_->get_time(), options_.retention));
     TESSDB_RETURN_IF_ERROR(write_archive_index(options_.directory, index_));
     TESSDB_RETURN_IF_ERROR(has_expired_files ? remove_unlisted_files() : Status());
     return pump_->acknowledge_batch(*last_batch_);

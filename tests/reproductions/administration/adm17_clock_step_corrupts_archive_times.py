@@ -4,7 +4,6 @@ The hosts' wall clocks are one hour ahead for 5 s, as after a wrong answer of th
 Once now() is right again, a client inserts rows, and the operator restores to a time after them.
 Control: the clocks do not step. Needs `cc` for a library that shifts the nodes' wall clock.
 """
-# Known issue: expected to fail.
 
 import os
 import struct

@@ -3,7 +3,6 @@
 The staged table holds the resume point, although `subscription list` shows no lag. The retention
 is 16 MiB instead of 8 GiB. --control opens the transaction without the TRUNCATE.
 """
-# Known issue: expected to fail.
 
 import os
 import time
