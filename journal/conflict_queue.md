@@ -38,3 +38,24 @@ Four nodes on four shared cores, one run each, without a profile. Upserts of K o
 | 2 of 10; 60,000 (never queued) | 14,075 to 18,595 | 18,805 to 24,143 | 123,488; 172,467 | 3; 1 ms |
 
 Before, the backlog lasted at least 4 s beyond the first four overloads. Now it ends within 1 s.
+
+## Reads
+
+Two kinds of repeated work made overloads of reads collapse, also with admission windows in bytes. Both were measured as above, beside a client of single rows.
+
+| Reads; offered each second | Change | Completed before | After |
+|---|---|---|---|
+| 1,200 rows of 2 KB; 1,500 | [The class is predicted](bugs/OVL5.md) | 106 to 176 | 187 to 264 |
+| 25 rows of 100 KB; 3,000 | The same | 41 to 108 | 386 to 468 |
+| 7,000 rows of 2 KB; 100 | The same | 0 to 2 | 19 to 27 |
+| 200 rows of 2 KB on nodes with 1 GiB; 10,000 | Only declined steps are repeated | 0 to 812, 0 to 764 and 0 to 2,067 | 1,282 to 2,755 and 1,820 to 2,687 |
+
+In the last case the homes' own replies fill the queues, so some of a read's 23 steps are declined. Each retry discarded the other votes: 48,000 to 54,000 in a run.
+Now the attempt keeps them and its declined permits, backs off, and executes again, which names only the missing rows. After 16 such rounds it starts anew.
+Keeping a copy of each step would have saved that execution, but cost every read. A large read still starts anew, because its worker has only one slot.
+
+## The main job
+
+`charging` has no lock conflicts to back off from: it locks only the session, and its hot account is the unlocked decider. On four nodes at 3,000 tx/s, with 3 and with 10 ms
+added to each packet, 27,000 handoffs had no retry, lock wait, stalled attempt or lost step. With one node paused for half of the time, in pauses of 10 to 40 ms,
+there were 30 retries, one suspension, and no stalled attempt. So backoffs and timeouts do not explain its long tail on slow hosts.

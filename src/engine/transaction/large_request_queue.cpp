@@ -47,7 +47,7 @@ std::unique_ptr<LargeRequestQueue::Ticket> LargeRequestQueue::add_request(const 
   const TransactionSettings& settings = context_.config.transaction;
   const bool is_full = waiter_count_ >= settings.max_running_transactions / 4 ||
                        waiter_bytes_ >= settings.running_transaction_bytes / 4;
-  return is_full && !is_retry && waiters_.contains(request.client)
+  return is_full && !is_retry && has_waiter(request.client)
              ? nullptr
              : std::make_unique<Ticket>(*this, request, is_retry);
 }
@@ -82,7 +82,7 @@ TimePoint LargeRequestQueue::compute_pause_end(const Traffic& traffic) const {
   const Duration pause = std::min(kPauseFactor * run_time_, kMaxPause);
   const Duration backlog_pause = std::min(kBacklogPauseFactor * run_time_, kMaxBacklogPause);
   return std::max(
-      std::min(last_end_time_ + pause, traffic.last_request_time + kIdleTime),
+      std::min(last_end_time_ + pause, traffic.last_completion_time + kIdleTime),
       std::min(last_end_time_ + backlog_pause, traffic.last_backlog_time + kRecoveryTime));
 }
 

@@ -28,8 +28,8 @@ class LargeRequestQueue {
 
   // The worker's other transactions.
   struct Traffic {
-    TimePoint last_request_time;
-    TimePoint last_backlog_time;  // At which AdmissionControl delayed some of them.
+    TimePoint last_completion_time;  // At which a small one was completed.
+    TimePoint last_backlog_time;     // At which AdmissionControl delayed some of them.
   };
 
   // A position in the queue, and later a slot. Its destruction releases either.
@@ -64,6 +64,7 @@ class LargeRequestQueue {
   TimePoint poll(TimePoint now, const Traffic& traffic, absl::FunctionRef<void(Request)> start,
                  RequestPredicate can_start);
 
+  [[nodiscard]] bool has_waiter(Endpoint client) const { return waiters_.contains(client); }
   [[nodiscard]] bool is_idle() const { return used_slot_count_ == 0 && waiters_.empty(); }
 
  private:

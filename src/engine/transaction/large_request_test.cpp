@@ -124,6 +124,62 @@ TEST_F(LargeRequestTest, DeclinedAttemptIsRepeatedOnlyAfterItsOtherVotesHaveArri
   EXPECT_EQ(sum_counter("large_attempts_total"), attempt_count + 1);
 }
 
+TEST_F(LargeRequestTest, OnlyTheDeclinedStepOfASmallReadIsRepeated) {
+  constexpr int kDeclineCount = 5;
+  std::map<PartitionId, int> step_counts;
+  should_hold = [&](const SentFrame& frame) {
+    if (frame.type != ParticipantRequest::kType) {
+      return false;
+    }
+    const auto step = decode<ParticipantRequest>(frame.payload).value();
+    return step.kind == StepKind::kRead && ++step_counts[step.partition] <= kDeclineCount &&
+           step.partition == PartitionId{2};
+  };
+  const RequestId request = send_program(make_read({ids.begin(), ids.end()}));
+  for (int count = 0; count < kDeclineCount; ++count) {
+    ASSERT_EQ(held_frames.size(), 1);
+    const SentFrame frame = std::exchange(held_frames, {}).front();
+    const auto step = decode<ParticipantRequest>(frame.payload).value();
+    deliver_frame({frame.receiver, frame.sender, Vote::kType,
+                   encode_to_string(Vote{step.id, step.kind, VoteKind::kRetry})});
+    // A row that was fetched before is validated, so the read sees all of this transfer or none.
+    if (count == kDeclineCount - 1) {
+      EXPECT_EQ(step_counts[{1}], 1);
+      EXPECT_EQ(find_code(send_program(make_transfer(ids[1], ids[2], 10))), ErrorCode::kOk);
+    }
+    run_for(5ms);
+  }
+  run_for(20ms);
+  EXPECT_THAT(get_values(request), ::testing::ElementsAre(100, 90, 110, 100));
+}
+
+TEST_F(LargeRequestTest, BacklogOfAProgramSkipsTheClassesThatItHasExceeded) {
+  constexpr int kRequestCount = 30;
+  insert_files(ids[1], 4);
+  int small_step_count = 0;
+  should_hold = [&](const SentFrame& frame) {
+    if (frame.type != ParticipantRequest::kType) {
+      return false;
+    }
+    const bool has_slot = decode<ParticipantRequest>(frame.payload).value().has_queue_slot;
+    small_step_count += has_slot ? 0 : 1;
+    return has_slot;
+  };
+  const Program program = add_file_read(make_read({ids[0]}), by_prefix({parameter(0)}));
+  std::vector<RequestId> requests;
+  while (requests.size() < kRequestCount) {
+    requests.push_back(send_request(build_request(program, {ids[1]})));
+  }
+  EXPECT_EQ(small_step_count, 9);  // One for each slot, and one for the first waiter.
+  release_held_frames();
+  for (const RequestId request : requests) {
+    EXPECT_EQ(count_returned_files(request), 4);
+  }
+  // Without a backlog, the same program starts small again.
+  EXPECT_EQ(count_returned_files(send_request(build_request(program, {ids[2]}))), 0);
+  EXPECT_EQ(sum_counter("medium_attempts_total"), kRequestCount);
+}
+
 TEST_F(LargeRequestTest, WriteCommitsOnceAfterItsDeciderExceededTheBudget) {
   insert_files(ids[2], 20);
   Program program;

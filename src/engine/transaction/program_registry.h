@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/program/compiled_program.h"
+#include "engine/transaction/request_class.h"
 #include "engine/transaction/required_grants.h"
 #include "engine/transaction/traffic_class.h"
 #include "protocol/actor.h"
@@ -26,6 +27,7 @@ struct InternedProgram
   HiddenWrites hidden_writes = HiddenWrites::kNone;
   RequiredGrants required_grants;  // GrantChecker computes them at their first use.
   TransferSizeMeter transfer_size;
+  RequestClassPredictor class_predictor;
 };
 
 using ProgramPointer = boost::intrusive_ptr<InternedProgram>;

@@ -13,6 +13,22 @@ RequestClass choose_first_class(const WorkAmount& batch_work) {
                                                                 : RequestClass::kMinimal;
 }
 
+// Under an overload, the attempts with budgets that are too small would take the time of those that
+// can finish. A wrong prediction only delays a client that has such a backlog.
+RequestClass predict_class(const WorkerEnvironment& environment, const QueuedRequest& queued) {
+  RequestClassPredictor& predictor = queued.program->class_predictor;
+  const auto is_predicted = [&](RequestClass request_class, const LargeRequestQueue& queue) {
+    return predictor.predicts_class(request_class) && queue.has_waiter(queued.requester.endpoint);
+  };
+  const RequestClass request_class =
+      is_predicted(RequestClass::kLarge, environment.large_requests)     ? RequestClass::kLarge
+      : is_predicted(RequestClass::kMedium, environment.medium_requests) ? RequestClass::kMedium
+                                                                         : RequestClass::kMinimal;
+  return queued.request.flags.is_bounded || predictor.should_sample_request()
+             ? RequestClass::kMinimal
+             : request_class;
+}
+
 bool are_all_routes_known(const BoundProgram& program) {
   return std::ranges::all_of(program.get_routes(), [](const OperationRoute& route) {
     return route.is_known || route.is_reference;
@@ -70,6 +86,9 @@ void RequestBatch::execute_request(const BoundRequest& bound) {
     } else if (!primary_.can_start_large_request(is_write)) {
       request_class = RequestClass::kMedium;
     }
+  }
+  if (queued.program->class_predictor.has_prediction()) [[unlikely]] {
+    request_class = std::max(request_class, predict_class(primary_.environment, queued));
   }
   const bool must_wait = request_class >= RequestClass::kMedium;
   if (check_backlog(queued) && !(bound.is_local && !must_wait &&
@@ -148,9 +167,13 @@ bool RequestBatch::execute_local_request(const QueuedRequest& queued, const Boun
   }
   if (output.exceeds_budget || (identity && !primary_.can_log_write(output.used_work.byte_count)))
       [[unlikely]] {
-    request_class = RequestClass::kMedium;
+    if (std::exchange(request_class, RequestClass::kMedium) == RequestClass::kSmall) {
+      queued.program->class_predictor.record_escalation(request_class);
+    }
     return false;
   }
+  queued.program->class_predictor.record_completion(request_class);
+  primary_.environment.traffic.last_completion_time = primary_.environment.now;
   queued.program->transfer_size.record_size(output.results.size());
   Buffer& read_set = primary_.scratch.read_set;
   read_set.clear();

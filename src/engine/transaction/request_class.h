@@ -32,6 +32,45 @@ inline WorkAmount compute_budget(RequestClass request_class, std::uint32_t reque
                    kMaxBudget.byte_count)};
 }
 
+// Remembers whether the recent requests of one program have all needed a medium or a large budget.
+class RequestClassPredictor {
+ public:
+  // A request has exceeded the budget of the class below `request_class`, which is at least
+  // kMedium.
+  void record_escalation(RequestClass request_class) {
+    std::uint8_t& count = escalation_counts_[get_index(request_class)];
+    count = std::min<std::uint8_t>(count + 1, kMinEscalationCount);
+  }
+  void record_completion(RequestClass request_class) {
+    if (request_class <= RequestClass::kSmall) {
+      escalation_counts_ = {};
+    } else if (request_class == RequestClass::kMedium) {
+      escalation_counts_.back() = 0;
+    }
+  }
+
+  [[nodiscard]] bool has_prediction() const { return escalation_counts_ != Counts(); }
+  // Precondition: `request_class` is at least kMedium.
+  [[nodiscard]] bool predicts_class(RequestClass request_class) const {
+    return escalation_counts_[get_index(request_class)] == kMinEscalationCount;
+  }
+  // Returns true for the few requests that must ignore a prediction, so that a wrong one ends.
+  bool should_sample_request() { return ++request_count_ % kSampleInterval == 0; }
+
+ private:
+  using Counts = std::array<std::uint8_t, 2>;
+
+  static constexpr std::uint8_t kMinEscalationCount = 4;
+  static constexpr std::uint8_t kSampleInterval = 64;
+
+  static std::size_t get_index(RequestClass request_class) {
+    return request_class == RequestClass::kLarge ? 1 : 0;
+  }
+
+  Counts escalation_counts_{};  // Since the last request that a lower class has completed.
+  std::uint8_t request_count_ = 0;
+};
+
 // Returns twice an equal share, because the partitions of a request rarely have equal work.
 inline WorkAmount compute_share(const WorkAmount& budget, std::size_t partition_count) {
   return partition_count < 4 ? budget : budget / (partition_count / 2);

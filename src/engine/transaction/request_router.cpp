@@ -116,7 +116,6 @@ void RequestRouter::send_keepalives() {
 }
 
 void RequestRouter::handle_execute_request(const Message& message) {
-  environment_.traffic.last_request_time = environment_.now;
   QueuedRequest queued{.payload = message.payload};
   ExecuteRequest& request = queued.request;
   Decoder decoder(message.payload);

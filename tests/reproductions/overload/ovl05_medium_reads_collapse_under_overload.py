@@ -3,7 +3,6 @@
 Trigger: one client's reads of 1,200 rows of 2 KB rise from 50 to 600 a second, on nodes with 16 GiB
 each and default settings. Control: the rate stays at 50.
 """
-# Known issue: expected to fail.
 
 import statistics
 

@@ -100,8 +100,18 @@ void Attempt::release_permits(PartitionId partition) {
   }
 }
 
+void Attempt::discard_declined_reads() {
+  for (Step& step : steps_) {
+    if (step.is_declined && step.kind == StepKind::kRead) {
+      step.kind = StepKind::kProbe;  // It has nothing to confirm.
+      step.permit = {};
+    }
+  }
+}
+
 void Attempt::record_answer(Step& step, const Vote& vote) {
   if (vote.kind == VoteKind::kRetry) [[unlikely]] {
+    step.is_declined = true;
     return step.permit.record_decline(send_time_);
   }
   // The used work includes the writes, which the participant has logged.

@@ -57,6 +57,8 @@ class Attempt {
   // Makes each participant that holds locks enter `epoch` before it releases them.
   void advance_participants(Epoch epoch) const;
   void release_permits(PartitionId partition);
+  // Makes the kRead steps that were declined count as answered without rows.
+  void discard_declined_reads();
 
   // Returns false, without a change, if no step waits for `vote`.
   bool record_vote(const Vote& vote);
@@ -91,6 +93,7 @@ class Attempt {
     AdmissionControl::Permit permit{};  // Until the first vote.
     std::uint32_t byte_count = 0;
     bool is_pending = true;
+    bool is_declined = false;
     std::uint64_t fingerprint = 0;
     std::optional<std::uint64_t> confirmed_fingerprint;  // Of a kRead.
   };

@@ -25,6 +25,14 @@ bool DependentTransaction::raise_budget() {
   return RunningTransaction::raise_budget();
 }
 
+// The repeated execution and round do not count, because an overload must not exceed a limit.
+void DependentTransaction::prepare_refetch() {
+  WorkAmount& used_work = get_attempt().get_totals().used_work;
+  used_work = used_work - execution_work_;
+  TESSDB_CHECK(round_count_ > 0);
+  --round_count_;
+}
+
 bool DependentTransaction::execute_program(PartitionId local_partition) {
   if (!admit_at_home()) {
     return false;
@@ -63,7 +71,8 @@ bool DependentTransaction::execute_program(PartitionId local_partition) {
     return false;
   }
   // An execution that waits for a lock does not count, because contention must not exceed a limit.
-  totals.used_work += output.used_work;
+  execution_work_ = output.used_work;
+  totals.used_work += execution_work_;
   if (is_budget_exhausted()) [[unlikely]] {
     if (raise_budget()) {
       return false;

@@ -16,6 +16,7 @@ class DependentTransaction : public RunningTransaction {
  protected:
   bool begin_attempt() override;
   bool raise_budget() override;
+  void prepare_refetch() override;
 
   // Executes the program on the fetched rows, which are the results in the attempt's totals.
   // Returns false if the attempt has ended or waits. Otherwise the evaluator holds the output,
@@ -68,6 +69,7 @@ class DependentTransaction : public RunningTransaction {
   [[nodiscard]] WorkAmount compute_fetch_budget(std::size_t partition_count) const;
 
   std::uint32_t round_count_ = 0;
+  WorkAmount execution_work_;  // Of the last execution.
   // The highest number of accesses that an execution of this attempt did not lack.
   std::ptrdiff_t resolved_access_count_ = 0;
   RowVersion round_version_ = 0;          // Of the home, at the last round.

@@ -82,6 +82,8 @@ void RunningTransaction::handle_timer() {
            make_error(ErrorCode::kDeadlineExceeded,
                       "the deadline passed at partition {} after {} attempts", primary_.id,
                       attempt_count_));
+  } else if (attempt_) {
+    refetch_rows();
   } else if (request_class_ >= RequestClass::kMedium) {
     wait_in_large_request_queue(attempt_count_ > admission_wait_count_);
   } else {
@@ -106,7 +108,8 @@ void RunningTransaction::create_attempt(const AttemptId& id) {
                               : transfer_size != nullptr ? transfer_size->get_traffic_class()
                                                          : TrafficClass::kNormal,
                               transfer_size);
-  has_home_locks_ = has_retry_vote_ = has_exceeded_budget_ = false;
+  has_home_locks_ = has_retry_vote_ = has_declined_read_ = has_exceeded_budget_ = false;
+  refetch_count_ = 0;
 }
 
 void RunningTransaction::destroy_attempt() {
@@ -207,8 +210,12 @@ bool RunningTransaction::raise_budget() {
   abort_attempt();
   conflict_ticket_.reset();
   ++admission_wait_count_;
-  request_class_ =
+  const RequestClass next_class =
       request_class_ == RequestClass::kMedium ? RequestClass::kLarge : RequestClass::kMedium;
+  if (std::exchange(request_class_, next_class) != RequestClass::kMinimal &&
+      !request_.changes_catalog()) {
+    request_.get_program().class_predictor.record_escalation(next_class);
+  }
   wait_in_large_request_queue(false);
   return true;
 }
@@ -278,6 +285,9 @@ void RunningTransaction::handle_vote(const Vote& vote) {
     refuse(RefusalReason::kNotServing, vote.failure.status);
   } else if (vote.kind == VoteKind::kStaleHint && !is_other_generation) {
     handle_stale_plan(vote.failure);
+  } else if (can_refetch(vote)) {
+    has_declined_read_ = true;
+    act_on_votes();
   } else {
     has_retry_vote_ |= vote.kind == VoteKind::kRetry || is_other_generation;
     has_exceeded_budget_ |= vote.exceeds_budget;
@@ -286,20 +296,46 @@ void RunningTransaction::handle_vote(const Vote& vote) {
 }
 
 // The slot of a large attempt also bounds the memory of its votes at the participants. So even a
-// failed one keeps the slot until they have arrived, and so does a declined medium read.
+// failed one keeps the slot until they have arrived, and so does a declined medium read. A bulk
+// read keeps its permits likewise.
 void RunningTransaction::act_on_votes() {
-  const bool keeps_slot = request_class_ == RequestClass::kLarge ||
-                          (request_class_ == RequestClass::kMedium && has_retry_vote_ &&
-                           !get_attempt().has_locking_steps());
-  if (keeps_slot && get_attempt().has_pending_votes()) {
+  const Attempt& attempt = get_attempt();
+  const bool awaits_all_votes =
+      request_class_ == RequestClass::kLarge ||
+      (!attempt.has_locking_steps() &&
+       (request_class_ == RequestClass::kMedium
+            ? has_retry_vote_
+            : attempt.get_target(primary_.id).traffic_class == TrafficClass::kBulk));
+  if (awaits_all_votes && attempt.has_pending_votes()) {
     return;
   }
   if (has_retry_vote_) {
     retry_attempt();
   } else if (!(std::exchange(has_exceeded_budget_, false) && raise_budget()) &&
              !get_attempt().has_pending_votes()) {
-    advance_attempt();
+    has_declined_read_ ? start_backoff() : advance_attempt();
   }
+}
+
+// Repeating the other steps too would add to the backlog for which this one was declined. The only
+// slot of the large class, and any slot of a read that meets a lease, must be released meanwhile.
+bool RunningTransaction::can_refetch(const Vote& vote) const {
+  constexpr std::uint8_t kMaxRefetchCount = 16;
+  return vote.kind == VoteKind::kRetry && vote.step_kind == StepKind::kRead &&
+         request_class_ != RequestClass::kLarge && refetch_count_ < kMaxRefetchCount &&
+         get_fields().flags.lease.mode == LeaseMode::kNone;
+}
+
+void RunningTransaction::refetch_rows() {
+  TESSDB_CHECK(has_declined_read_ && !get_attempt().has_pending_votes());
+  environment_.count_event("refetches_total",
+                           "Rounds that repeated only the declined steps of a read");
+  has_declined_read_ = false;
+  ++refetch_count_;
+  has_waited_ = true;  // The new steps take over the permits of the declined ones.
+  get_attempt().discard_declined_reads();
+  prepare_refetch();
+  advance_attempt();
 }
 
 void RunningTransaction::handle_unknown_step(const PendingStep& step) {
@@ -569,7 +605,7 @@ void RunningTransaction::finish_write(const Effects& home_effects, ByteView remo
       decisions_.release_after_decision(std::move(conflict_ticket_));
     }
   }
-  finish_transaction();
+  complete_transaction();
 }
 
 void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView remote_writes) {
@@ -588,7 +624,7 @@ void RunningTransaction::finish_delegated_write(ByteView write_set, ByteView rem
 
 void RunningTransaction::finish_with_decided_reply(Epoch epoch, ByteView reply_body) {
   outcomes_.send_decided_reply(get_requesters(), epoch, reply_body);
-  finish_transaction();
+  complete_transaction();
 }
 
 void RunningTransaction::count_failed_validation() const {
@@ -600,7 +636,7 @@ void RunningTransaction::finish_read(Barrier barrier) {
   const Attempt::Totals& totals = get_attempt().get_totals();
   advance_to_result_epoch();
   outcomes_.finish_read(get_requesters(), totals.get_result(), primary_.state.get_epoch(), barrier);
-  finish_transaction();
+  complete_transaction();
 }
 
 void RunningTransaction::wait_for_key(std::uint64_t key_hash, bool excludes_others, ByteView ranges,
@@ -685,6 +721,10 @@ void RunningTransaction::retry_attempt() {
   }
   abort_attempt();
   environment_.metrics.retries.add();
+  start_backoff();
+}
+
+void RunningTransaction::start_backoff() {
   const Duration first_delay = environment_.settings.retry_backoff;
   // With a fixed limit, the retries of a backlog would slow the lock holders, and so sustain it.
   // The ConflictQueue keeps its backlog from retrying.
@@ -718,6 +758,16 @@ bool RunningTransaction::finish_unless_admitted(bool is_admitted) {
     finish_transaction();
   }
   return is_admitted;
+}
+
+void RunningTransaction::complete_transaction() {
+  if (!request_.changes_catalog() && !requesters_.empty()) [[likely]] {
+    request_.get_program().class_predictor.record_completion(request_class_);
+    if (request_class_ <= RequestClass::kSmall) {
+      environment_.traffic.last_completion_time = environment_.now;
+    }
+  }
+  finish_transaction();
 }
 
 void RunningTransaction::finish_transaction() {

@@ -101,6 +101,9 @@ class RunningTransaction {
   // ended or waits for a lock.
   virtual bool run_stage() = 0;
 
+  // Precedes a run_stage that fetches the rows of declined kRead steps again.
+  virtual void prepare_refetch() {}
+
   // Ends the attempt, which has exceeded its budget, so that the next one has a larger one. Returns
   // false, without a change, if there is none.
   virtual bool raise_budget();
@@ -227,7 +230,12 @@ class RunningTransaction {
   // Returns false if the attempt has ended, because a decision of that size cannot be logged now.
   bool admit_decision(std::size_t local_bytes, std::size_t remote_bytes);
   void refuse_large_request();
+  // Returns true if only the declined step of `vote` must be repeated.
+  [[nodiscard]] bool can_refetch(const Vote& vote) const;
   void act_on_votes();
+  void refetch_rows();
+  // Sets the wake time.
+  void start_backoff();
   // Runs stages until the attempt waits or ends.
   void advance_attempt();
   bool run_phase();
@@ -247,6 +255,8 @@ class RunningTransaction {
   void advance_to_result_epoch();
   // Finishes the transaction if OutcomeService has answered it. Returns `is_admitted`.
   bool finish_unless_admitted(bool is_admitted);
+  // Finishes a transaction that has an outcome.
+  void complete_transaction();
   void finish_transaction();
   [[nodiscard]] Requesters get_requesters() const {
     return {requesters_.data(), requesters_.size()};
@@ -275,7 +285,9 @@ class RunningTransaction {
   bool has_home_locks_ = false;
   // Set by votes on which act_on_votes has not acted yet.
   bool has_retry_vote_ = false;
+  bool has_declined_read_ = false;
   bool has_exceeded_budget_ = false;
+  std::uint8_t refetch_count_ = 0;    // Of this attempt.
   bool is_admitted_at_home_ = false;  // Set during a stage that directly follows the check.
 
   AdmissionWaiter admission_waiter_;
