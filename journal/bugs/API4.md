@@ -7,4 +7,4 @@
   That needs no new message, and works with nodes of 0.5.0.
 - **Other options:** a delay that the server doubles by itself would hold back every change under any steady load. An age in each request would have changed the scan protocol.
 - **Cost:** one small request for a restart after 10 ms or more.
-- **Test:** `RepeatedSchemaChangeScenarioTest`.
+- **Test:** `RepeatedSchemaChangeScenarioTest`. The gateway restarted its statements likewise: `tests/gateway/test_repeated_schema_changes.py`.

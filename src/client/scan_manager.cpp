@@ -185,6 +185,7 @@ void ScanManager::handle_open_reply(const ScanPointer& scan, const Result<OpenSc
     scan->needs_reopening |= !reply->is_open;
   } else if (reply.get_code() == ErrorCode::kSchemaChanged) {
     scan->needs_reopening = true;
+    catalog_.delay_schema_changes(context_.now - (scan->open_deadline - scan->page_timeout));
   } else if (scan->error.is_ok() || reply.get_code() != ErrorCode::kOverloaded) {
     scan->error = reply.get_status();
   }

@@ -26,4 +26,9 @@ void SchemaChanger::allow_staged_tables(AsyncClient& client) {
   client.post([](ClientComponents& components) { components.catalog.allow_staged_tables(); });
 }
 
+void SchemaChanger::delay_schema_changes(AsyncClient& client, Duration age) {
+  client.post(
+      [age](ClientComponents& components) { components.catalog.delay_schema_changes(age); });
+}
+
 }  // namespace tessdb

@@ -15,6 +15,8 @@ class SchemaChanger {
                             TransactionCallback callback, std::uint64_t id_owner = 0);
   // Lets the programs and scans of `client` use staged tables, from its next schema change on.
   static void allow_staged_tables(AsyncClient& client);
+  // As in CatalogCache.
+  static void delay_schema_changes(AsyncClient& client, Duration age);
 };
 
 }  // namespace tessdb

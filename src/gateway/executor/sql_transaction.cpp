@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include "client/schema_changer.h"
 #include "engine/program/program_errors.h"
 #include "gateway/executor/covering_reads.h"
 #include "gateway/executor/unordered_reads.h"
@@ -565,6 +566,7 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
   options.id = is_commit ? id_ : std::nullopt;
   options.id_owner = task_.get_id_owner();
   options.is_dry_run = has_write && !is_commit;
+  TimePoint first_refusal_time = kNever;
   while (true) {
     task_.check_interrupts();
     if (is_commit) {
@@ -622,6 +624,8 @@ TransactionResult SqlTransaction::submit_request(Request request, Mode mode,
       }
       return result;
     }
+    first_refusal_time = std::min(first_refusal_time, read_clock());
+    SchemaChanger::delay_schema_changes(cluster_.client, read_clock() - first_refusal_time);
     cluster_.refresh_schema(task_);
     if (cluster_.schema.get_version() == options.schema_version) {
       return result;

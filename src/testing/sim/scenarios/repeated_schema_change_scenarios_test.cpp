@@ -74,5 +74,12 @@ TEST_F(RepeatedSchemaChangeScenarioTest, OptimisticTransactionCommits) {
   EXPECT_TRUE(status.is_ok()) << status.get_message();
 }
 
+TEST_F(RepeatedSchemaChangeScenarioTest, ScanOpens) {
+  get_client().open_scan_async({ScanQuery::for_table("invoice")},
+                               [this](const auto& cursor) { status_ = cursor.get_status(); });
+  const Status status = wait_for_status();
+  EXPECT_TRUE(status.is_ok()) << status.get_message();
+}
+
 }  // namespace
 }  // namespace tessdb::sim
