@@ -49,6 +49,26 @@ class WriteAdmission {
     return true;
   }
 
+  // Returns true if a prepare of `byte_count` bytes of the catalog change of `age` may pass a
+  // backlog. A change needs every worker at once, and its own prepares can be the backlog that
+  // would refuse its remaining ones. Once the passed changes are large, the next one waits until
+  // they are durable.
+  bool admit_catalog_change(const TransactionAge& age, std::size_t byte_count) {
+    if (epochs_.durable >= change_epoch_) {
+      passed_change_bytes_ = 0;
+    }
+    if (!get_refusal().is_ok()) {
+      if (!epochs_.write_refusal.is_ok() ||
+          (age != change_age_ && passed_change_bytes_ >= kMaxPassedChangeBytes)) {
+        return false;
+      }
+      passed_change_bytes_ += byte_count;
+      change_epoch_ = epochs_.announced;
+    }
+    change_age_ = age;
+    return true;
+  }
+
   // Returns true if a large write may start. Small writes can keep up a backlog indefinitely, so
   // one passes after a wait, if the previous one is durable.
   bool admit_large_write(TimePoint now) {
@@ -64,6 +84,7 @@ class WriteAdmission {
 
  private:
   static constexpr Duration kMinWaitTime = 500ms;
+  static constexpr std::size_t kMaxPassedChangeBytes = 256 * kKiB;
 
   const EpochUpdate& epochs_;
   Status backlog_refusal_;
@@ -72,7 +93,10 @@ class WriteAdmission {
   TimePoint large_wait_start_time_ = kNever;
   Epoch large_write_epoch_;  // In which the last one started.
   TransactionAge turn_holder_;
-  Epoch turn_epoch_;  // In which `turn_holder_` last passed.
+  Epoch turn_epoch_;                     // In which `turn_holder_` last passed.
+  TransactionAge change_age_;            // Of the last admitted catalog change.
+  Epoch change_epoch_;                   // In which one last passed a backlog.
+  std::size_t passed_change_bytes_ = 0;  // Since all that had passed were durable.
 };
 
 }  // namespace tessdb

@@ -31,6 +31,25 @@ TEST_F(WriteAdmissionTest, ResentSchemaChangePassesABacklogByItsAge) {
   EXPECT_EQ(find_code(send_checked_change(change, {.age_milliseconds = 300})), ErrorCode::kOk);
 }
 
+TEST_F(WriteAdmissionTest, SchemaChangesPassAParticipantsBacklogOnlyUpToALimit) {
+  announce_epoch(2, 1);
+  get_primary({2}).service.set_backlog_refusal({ErrorCode::kOverloaded, "refused"});
+  int table_count = 0;
+  const auto create_table = [&] {
+    TableSchema schema{.name = fmt::format("table{}", table_count++),
+                       .columns = {{"id"}, {"note", ValueType::kText}},
+                       .primary_key = {"id"}};
+    schema.columns.back().default_value = std::string(100 * kKiB, 'n');
+    return find_code(send_schema_change(CreateTable{schema})) == ErrorCode::kOk;
+  };
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_TRUE(create_table());
+  }
+  EXPECT_FALSE(create_table());
+  announce_epoch(3, 2);
+  EXPECT_TRUE(create_table());
+}
+
 TEST_F(WriteAdmissionTest, StaleRequestsDelayASchemaChangeForAtMostOneSecond) {
   TestRequest stale_read = build_request(make_read({ids[1]}));
   stale_read.fields.flags.age_milliseconds = 900;

@@ -90,10 +90,9 @@ void decline_step(WorkerEnvironment& environment, const ParticipantRequest& step
   environment.send_message(step.coordinator, Vote{step.id, step.kind, kind});
 }
 
-// A catalog change needs every worker at once, and its own prepares can be the backlog that would
-// refuse its remaining ones. Its home has admitted it, and the PrepareBudget bounds a large one.
 static bool admit_prepare(WorkerEnvironment& environment, const ParticipantRequest& step) {
-  return (!step.catalog_change.empty() && environment.epochs.write_refusal.is_ok()) ||
+  return (!step.catalog_change.empty() &&
+          environment.write_admission.admit_catalog_change(step.age, step.catalog_change.size())) ||
          environment.admit_remote_write(step.age);
 }
 
