@@ -200,6 +200,14 @@ bool ControlDurability::is_durable_replica(NodeId node) const {
          !contains_node(known_.non_durable_replicas, node);
 }
 
+// One sync that takes longer than an epoch gets a disk listed.
+std::size_t ControlDurability::count_slow_groups() const {
+  const std::uint64_t min_lag_count = settings_.max_durable_lag / 5 / settings_.epoch_interval;
+  return std::ranges::count_if(known_.slow_groups, [&](const SlowGroup& group) {
+    return group.closed.number + min_lag_count < known_.announced.number;
+  });
+}
+
 bool ControlDurability::has_unhealthy_disk(NodeId node) const {
   return contains_node(known_.unhealthy_disks, node);
 }

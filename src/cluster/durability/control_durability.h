@@ -59,8 +59,9 @@ class ControlDurability final : public Actor {
   [[nodiscard]] Duration get_watermark_sync_age(TimePoint now) const {
     return is_syncing_watermark() ? now - watermark_request_time_ : Duration{};
   }
-  // Returns the number of groups whose disks are all slow, by the leader's last announcement.
-  [[nodiscard]] std::size_t count_slow_groups() const { return known_.slow_groups.size(); }
+  // Returns the number of groups whose disks are all slow enough to delay the durable epoch by a
+  // large part of max_durable_lag, by the leader's last announcement.
+  [[nodiscard]] std::size_t count_slow_groups() const;
   // Returns the last update sent to the workers. `durable` is at least the last restart epoch.
   [[nodiscard]] const EpochUpdate& get_epochs() const { return worker_update_; }
   [[nodiscard]] StopPhase get_stop_phase() const {
