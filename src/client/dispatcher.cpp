@@ -26,10 +26,15 @@ constexpr std::uint32_t kMaxRetryBudget = 100 * kRetryCost;
 constexpr Duration kMinExpiryScanInterval = 1ms;
 constexpr Duration kExpiryScanIntervalPerSlot = 100ns;
 
+// A request may stay unread for this multiple of the time that the last Ping did.
+constexpr int kReadDelayFactor = 3;
+
 // The server gives up slightly earlier than the client, so that its refusal arrives in time to turn
-// an unknown outcome into "not executed".
-std::uint32_t compute_server_timeout_milliseconds(Duration remaining_time) {
-  return std::clamp<std::int64_t>((remaining_time - remaining_time / 8) / 1ms, 1, UINT32_MAX);
+// an unknown outcome into "not executed". Its timeout starts only after `read_delay`.
+std::uint32_t compute_server_timeout_milliseconds(Duration remaining_time, Duration read_delay) {
+  const Duration margin =
+      std::clamp(kReadDelayFactor * read_delay, remaining_time / 8, remaining_time / 2);
+  return std::clamp<std::int64_t>((remaining_time - margin) / 1ms, 1, UINT32_MAX);
 }
 
 RequestId peek_request_id(const Message& answer) {
@@ -236,8 +241,10 @@ void Dispatcher::send_request(Slot& slot) {
   ++slot.send_number;
   ++slot.open_send_count;
   router_.add_unanswered_request(*link);
-  const RequestHeader header{get_request_id(slot), slot.partition,
-                             compute_server_timeout_milliseconds(slot.deadline - context_.now)};
+  const RequestHeader header{
+      get_request_id(slot), slot.partition,
+      compute_server_timeout_milliseconds(slot.deadline - context_.now,
+                                          link->window.estimate_delay(context_.now))};
   if (const std::uint64_t batch_number = slot.request->prepare_send(slot.partition)) {
     slot.gated_id = header.request_id;
     slot.gated_batch = batch_number;
@@ -354,7 +361,11 @@ void Dispatcher::handle_refusal(Slot& slot, Refusal& refusal) {
       views_.verify_subscriptions();
       return schedule_retry(slot, refusal);
     case RefusalReason::kOverloaded:
-      if (slot.request->target.admission == Admission::kWithoutRetry) {
+      // A retry that the worker reads too late would end with an unknown outcome.
+      if (slot.request->target.admission == Admission::kWithoutRetry ||
+          (kReadDelayFactor * slot.route.link->window.estimate_delay(context_.now) >=
+               slot.deadline - context_.now &&
+           !may_have_executed(slot))) {
         break;
       }
       if (retry_budget_ >= kRetryCost) {
@@ -494,7 +505,10 @@ void Dispatcher::resume_blocked_sends() {
       }
       // Sending it in the second half of its timeout would probably be wasted work.
       const Duration delay = context_.now - queue.front().start_time;
-      const bool is_late = delay >= slot->deadline - context_.now && !may_have_executed(*slot);
+      const Duration min_remaining_time =
+          std::max(delay, kReadDelayFactor * link->window.estimate_delay(context_.now));
+      const bool is_late =
+          min_remaining_time >= slot->deadline - context_.now && !may_have_executed(*slot);
       if ((overload_.should_refuse(slot->route.link->queue_history, delay, context_.now) &&
            may_refuse_for_overload(*slot)) ||
           is_late) {

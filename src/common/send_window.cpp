@@ -16,6 +16,8 @@ void SendWindow::record_pong(TimePoint now, bool has_idle_time, Duration pacing_
   const SentPing ping = pings_.front();
   pings_.erase(pings_.begin());
   const Duration round_trip = now - ping.time;
+  round_trip_ = round_trip;
+  pong_time_ = now;
   // The bound keeps a connection that opens during an overload from taking the backlog for
   // distance, and limits the queue in a saturated network.
   constexpr Duration kMaxShortestRoundTrip = 200ms;

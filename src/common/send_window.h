@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -29,6 +30,11 @@ class SendWindow {
   [[nodiscard]] bool is_open() const { return sent_count_ - read_count_ < size_ || pings_.empty(); }
   [[nodiscard]] std::uint32_t get_size() const { return size_; }
   [[nodiscard]] bool has_unanswered_ping() const { return !pings_.empty(); }
+  // Returns how long a request would probably stay unread, or 0 without a recent Ping.
+  [[nodiscard]] Duration estimate_delay(TimePoint now) const {
+    return std::max<Duration>(now - pong_time_ < 2 * round_trip_ ? round_trip_ : 0ns,
+                              pings_.empty() ? 0ns : now - pings_.front().time);
+  }
 
   // Returns true if the caller must send a Ping with this request, which counts `weight` times.
   [[nodiscard]] bool record_request(std::uint32_t weight = 1) {
@@ -51,6 +57,8 @@ class SendWindow {
   std::uint32_t sent_count_ = 0;
   std::uint32_t pinged_count_ = 0;
   std::uint32_t read_count_ = 0;
+  TimePoint pong_time_;
+  Duration round_trip_{};  // Of the last Pong.
   Duration shortest_round_trip_ = Duration::max();
   Duration transit_delay_{};  // The recent round trip to the worker while it had idle time.
   std::vector<SentPing> pings_;

@@ -65,6 +65,11 @@ void AdmissionControl::install_view(const View& view) {
 }
 
 bool AdmissionControl::accepts_requests(TimePoint now) const {
+  // Most windows are slow, so this worker is. It has no time for requests that would only wait.
+  if (now < epoch_delay_end_time_ && mean_allowance_share_ < 0.5 && may_have_waiters())
+      [[unlikely]] {
+    return false;
+  }
   double free_count =
       kTotalWindowShare * mean_allowance_share_ * context_.config.transaction.min_admitted_steps;
   if (totals_.front().outstanding_count < free_count) [[likely]] {
@@ -84,7 +89,9 @@ void AdmissionControl::finish_utilization_period(TimePoint now) {
     return;
   }
   const Duration period = now - start_time;
-  has_idle_time_ = added_busy_time < kMaxIdleUtilization * period;
+  limits_.is_durable_epoch_late = now < late_epoch_end_time_;
+  limits_.has_idle_time =
+      added_busy_time < kMaxIdleUtilization * period && now >= epoch_delay_end_time_;
   limits_.pacing_delay = context_.transport.get_pacing_delay();
   limits_.queue_delay = context_.config.transaction.target_queue_delay;
   if (const std::uint32_t answer_count = std::exchange(period_answer_count_, 0); answer_count > 0) {
@@ -95,16 +102,6 @@ void AdmissionControl::finish_utilization_period(TimePoint now) {
       share_sum += queues->front().window.get_allowance_share();
     }
     mean_allowance_share_ = share_sum / static_cast<double>(queues_by_partition_.size());
-  }
-}
-
-void AdmissionControl::record_answer(Permit permit, AdmissionWindow::Answer answer, TimePoint now) {
-  if (permit.queue_) {
-    ++period_answer_count_;
-    if (answer.has_idle_time.has_value()) {
-      answer.has_idle_time = *answer.has_idle_time && has_idle_time_;
-    }
-    permit.queue_->window.record_answer(answer, now);
   }
 }
 

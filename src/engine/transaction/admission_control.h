@@ -88,8 +88,14 @@ class AdmissionControl {
       finish_utilization_period(now);
     }
   }
+  // Call it while the durable epoch is late. `is_cause` is true if the replication of one of this
+  // worker's partitions is slow. It then has a backlog, even if that waits for a link or a backup.
+  void record_durable_lag(bool is_cause, TimePoint now) {
+    late_epoch_end_time_ = now + kEpochDelayMemory;
+    epoch_delay_end_time_ = is_cause ? late_epoch_end_time_ : epoch_delay_end_time_;
+  }
   // Returns true if the worker has recently waited for input, so it has no backlog.
-  [[nodiscard]] bool has_idle_time() const { return has_idle_time_; }
+  [[nodiscard]] bool has_idle_time() const { return limits_.has_idle_time; }
   // Returns the mean time until `partition` answers, while neither worker is saturated.
   [[nodiscard]] Duration get_transit_delay(PartitionId partition) const {
     return get_queue({partition}).window.get_transit_delay();
@@ -113,14 +119,23 @@ class AdmissionControl {
     return !is_open(target) && get_queue(target).window.is_slow(now) &&
            !get_queue(previous).window.is_slow(now);
   }
+  // Returns true if the backlog of `target` would probably delay an answer beyond `deadline`.
+  [[nodiscard]] bool is_too_late(const AdmissionTarget& target, TimePoint deadline,
+                                 TimePoint now) const {
+    return deadline - now < kDelayMarginFactor * get_queue(target).window.estimate_delay(now);
+  }
   // Concerns the normal class.
   [[nodiscard]] bool may_have_waiters() const { return totals_.front().may_have_waiters; }
   // Succeeds even if the window is full.
   Permit acquire_permit(const AdmissionTarget& target) {
     return target.traffic_class == TrafficClass::kQueued ? Permit() : Permit(get_queue(target));
   }
-  // `answer.has_idle_time` concerns only the permit's worker.
-  void record_answer(Permit permit, AdmissionWindow::Answer answer, TimePoint now);
+  void record_answer(Permit permit, const AdmissionWindow::Answer& answer, TimePoint now) {
+    if (permit.queue_) {
+      ++period_answer_count_;
+      permit.queue_->window.record_answer(answer, now);
+    }
+  }
 
   void add_waiter(AdmissionWaiter& waiter);
   // Removes each waiter whose window has capacity, and calls resume(waiter, is_admitted). That
@@ -146,6 +161,8 @@ class AdmissionControl {
 
  private:
   static constexpr Duration kUtilizationPeriod = 20ms;
+  static constexpr Duration kEpochDelayMemory = 2s;
+  static constexpr int kDelayMarginFactor = 3;
   static constexpr std::size_t kWindowClassCount = 2;  // kNormal and kBulk.
 
   using WaiterList =
@@ -179,8 +196,9 @@ class AdmissionControl {
   std::map<Endpoint, WorkerQueues> queues_;  // Never erased, because permits point into it.
   std::vector<WorkerQueues*> queues_by_partition_;
   double mean_allowance_share_ = 1;  // Of the normal windows.
-  bool has_idle_time_ = false;
-  std::uint32_t period_answer_count_ = 0;  // Since `utilization_start_time_`.
+  TimePoint late_epoch_end_time_ = TimePoint::min();
+  TimePoint epoch_delay_end_time_ = TimePoint::min();  // Until then, this worker is a cause.
+  std::uint32_t period_answer_count_ = 0;              // Since `utilization_start_time_`.
   TimePoint utilization_start_time_ = TimePoint::min();
   Duration initial_busy_time_{};  // At `utilization_start_time_`.
 };

@@ -18,9 +18,14 @@ constexpr Duration kMaxTransitDelay = 200ms;
 // The transit delay is a mean over this time, and over at least a few answers.
 constexpr Duration kTransitDelayPeriod = 200ms;
 constexpr double kMaxAnswerWeight = 0.25;
-// An epoch waits for a worker's backlog several times until it is durable. So the allowances may
-// add only this much to the target delay.
-constexpr Duration kMaxAllowanceDelay = 200ms;
+// While one of the workers is saturated, at most this many shortest round trips count as transit.
+constexpr int kBusyTransitRoundTripCount = 12;
+// The allowances may add this much to the target delay. An epoch waits for a worker's backlog
+// several times until it is durable, so the second value applies while that is late.
+constexpr Duration kMaxAllowanceDelay = 600ms;
+constexpr Duration kMaxAllowanceDelayOfLateEpoch = 200ms;
+constexpr double kMinShareAfterPause = 0.5;
+constexpr Duration kMinPauseInterval = 1s;
 constexpr double kAllowanceGrowthPerAnswer = 0.25;
 
 }  // namespace
@@ -48,10 +53,21 @@ void AdmissionWindow::record_answer(const Answer& answer, TimePoint now) {
       (1 + record_progress(answer.send_time)) * (delay <= max_delay ? 1 : 1.0 * max_delay / delay);
 }
 
+Duration AdmissionWindow::get_max_transit_delay(bool is_receiver_idle) const {
+  if (is_receiver_idle && limits_.has_idle_time) {
+    return Duration::max();
+  }
+  return (is_receiver_idle || limits_.has_idle_time) && !limits_.is_durable_epoch_late
+             ? std::min(kBusyTransitRoundTripCount * shortest_round_trip_, kMaxTransitDelay / 2)
+             : 0ns;
+}
+
 void AdmissionWindow::update_target_delay(const Answer& answer, TimePoint now) {
   const Duration elapsed = now - std::exchange(last_answer_time_, now);
+  mean_delay_ += (now - answer.send_time - mean_delay_) / 4;
   if (answer.has_idle_time.has_value()) {
-    const Duration sample = *answer.has_idle_time ? now - answer.send_time : 0ns;
+    const Duration sample =
+        std::min(now - answer.send_time, get_max_transit_delay(*answer.has_idle_time));
     const double weight = std::min(1.0 * elapsed / kTransitDelayPeriod, kMaxAnswerWeight);
     transit_delay_ = std::min(
         transit_delay_ + std::chrono::duration_cast<Duration>(weight * (sample - transit_delay_)),
@@ -60,7 +76,13 @@ void AdmissionWindow::update_target_delay(const Answer& answer, TimePoint now) {
   target_delay_ = limits_.queue_delay +
                   std::max(kRoundTripsPerAnswer * shortest_round_trip_ + limits_.pacing_delay,
                            kTransitDelayFactor * transit_delay_);
-  recent_answer_count_ *= std::max(1 - 1.0 * elapsed / target_delay_, 0.0);
+  double share = std::max(1 - 1.0 * elapsed / target_delay_, 0.0);
+  // A single pause must not close the window for the backlog that it leaves.
+  if (share < kMinShareAfterPause && answer.send_time <= now - elapsed &&
+      std::exchange(last_pause_time_, now) < now - kMinPauseInterval) [[unlikely]] {
+    share = kMinShareAfterPause;
+  }
+  recent_answer_count_ *= share;
 }
 
 // The answers of a whole allowance scale it by the ratio of the maximum delay to theirs.
@@ -74,7 +96,10 @@ void AdmissionWindow::update_allowance(Duration delay) {
   }
 }
 
-Duration AdmissionWindow::get_max_delay() const { return target_delay_ + kMaxAllowanceDelay; }
+Duration AdmissionWindow::get_max_delay() const {
+  return target_delay_ +
+         (limits_.is_durable_epoch_late ? kMaxAllowanceDelayOfLateEpoch : kMaxAllowanceDelay);
+}
 
 double AdmissionWindow::count_free_steps(double queue_share, TimePoint now) const {
   if (now - last_answer_time_ >= target_delay_) {

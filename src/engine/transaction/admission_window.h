@@ -19,7 +19,10 @@ namespace tessdb {
 //
 // The target has two parts. The *queue delay* is the accepted backlog. The *transit delay* is what
 // no backlog causes: the network, the backups, and hosts that withhold a core. It is learned from
-// the answers between workers that have idle time, and fades while either is saturated.
+// the answers between workers that have idle time, and fades while both are saturated.
+//
+// A slower worker completes more with longer batches, so the window tolerates its delay until the
+// durable epoch is late. See journal/flow_control.md.
 class AdmissionWindow {
  public:
   // What all windows of a worker share.
@@ -28,12 +31,14 @@ class AdmissionWindow {
     std::size_t byte_count = 0;
     Duration queue_delay{};
     Duration pacing_delay{};
+    bool has_idle_time = false;  // That of the sender.
+    bool is_durable_epoch_late = false;
   };
 
   struct Answer {
     TimePoint send_time;
     std::size_t byte_count = 0;  // Of the step and its answer.
-    // Whether both workers have idle time. Absent if another worker has answered for the receiver.
+    // That of the receiver. Absent if another worker has answered for it.
     std::optional<bool> has_idle_time;
   };
 
@@ -63,6 +68,10 @@ class AdmissionWindow {
   [[nodiscard]] bool is_slow(TimePoint now) const {
     return allowance_share_ < 1 || now - last_answer_time_ > get_max_delay();
   }
+  // Returns the time that a new step would probably take, or 0 without a backlog that is served.
+  [[nodiscard]] Duration estimate_delay(TimePoint now) const {
+    return outstanding_count_ > 0 && now - last_answer_time_ < mean_delay_ ? mean_delay_ : 0ns;
+  }
   // Returns the free part of the window without its allowance, of which only `queue_share` of the
   // accepted backlog counts. It is 0 for a stalled receiver.
   [[nodiscard]] double count_free_steps(double queue_share, TimePoint now) const;
@@ -76,6 +85,7 @@ class AdmissionWindow {
   [[nodiscard]] double get_allowance() const { return allowance_share_ * limits_.burst_count; }
   // Returns the delay above which an answer shrinks the allowance.
   [[nodiscard]] Duration get_max_delay() const;
+  [[nodiscard]] Duration get_max_transit_delay(bool is_receiver_idle) const;
   void update_target_delay(const Answer& answer, TimePoint now);
   void update_allowance(Duration delay);
 
@@ -85,7 +95,9 @@ class AdmissionWindow {
   double recent_answer_count_ = 0;  // As of `last_answer_time_`, so a pause does not lower it.
   TransferSizeMeter step_size_;
   TimePoint last_answer_time_;
+  TimePoint last_pause_time_ = TimePoint::min();
   Duration shortest_round_trip_ = Duration::max();
+  Duration mean_delay_{};
   Duration transit_delay_{};
   Duration target_delay_{};
   std::deque<TimePoint> abandoned_send_times_;

@@ -97,6 +97,7 @@ TEST_F(FlowControlTest, BacklogOfASlowWorkerShrinksToWhatItAnswers) {
   const TestRequest read = build_remote_read("balance");
   hold_frames_for({2});
   for (Duration elapsed{}; elapsed < 15s; elapsed += kServiceTime) {
+    announce_epoch(50 + elapsed / kServiceTime, 1 + elapsed / kServiceTime);
     send_copies(read, 3);
     run_for(kServiceTime);
     for (bool has_served_step = false; !has_served_step && !held_frames.empty();) {
@@ -108,6 +109,35 @@ TEST_F(FlowControlTest, BacklogOfASlowWorkerShrinksToWhatItAnswers) {
   }
   EXPECT_LE(count_held_frames<ParticipantRequest>() * kServiceTime, 1s);
   EXPECT_GT(count_held_frames<ParticipantRequest>(), 0);
+}
+
+TEST_F(FlowControlTest, HandoffThatWouldOutlastItsTimeoutIsRefused) {
+  const auto send_handoff = [&](std::uint32_t timeout_milliseconds) {
+    const std::int64_t source = allocate_key({0});
+    const std::int64_t destination = allocate_key({2});
+    Program program;
+    program.upsert("account", {source}).set("balance", 1).set_as_home();
+    program.upsert("account", {destination}).set("balance", 1);
+    TestRequest request = build_request(program);
+    request.fields.decider = PartitionId{2};
+    request.fields.header.timeout_milliseconds = timeout_milliseconds;
+    return send_request(request);
+  };
+  for (int round = 0; round < 8; ++round) {
+    hold_frames_for({2});
+    const RequestId request = send_handoff(10'000);
+    run_for(400ms);
+    release_held_frames();
+    expect_success({request});
+  }
+  hold_frames_for({2});
+  const RequestId accepted = send_handoff(10'000);
+  const RequestId refused = send_handoff(300);
+  run_for(400ms);
+  release_held_frames();
+  expect_success({accepted});
+  EXPECT_EQ(find_refusal(refused), RefusalReason::kOverloaded);
+  expect_success({send_handoff(300)});
 }
 
 TEST_F(FlowControlTest, VoteOfASmallAttemptAboveItsBudgetHasNoRows) {

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinCheckInterval = 1ms;
 // The longest wait before a partition is asked, or asked again after a request without a reply.
 constexpr Duration kMaxStatusDelay = 250ms;
+constexpr int kSlowIntervalFactor = 2;
+constexpr Duration kMaxSlowInterval = 1s;
 constexpr int kRoundTripsUntilOld = 3;
 constexpr int kReplicationDelayFactor = 2;
 // Keeps long lists, such as those of the waiters for one key, below 1% of a worker's time.
@@ -206,8 +208,14 @@ Duration StatusPoller::estimate_replication_delay() const {
 
 bool StatusPoller::can_send_request(PartitionId partition) const {
   const Peer& peer = peers_[partition.value];
+  // All partitions ask a slow one, so they must ask less often than it answers.
+  const Duration slow_interval =
+      peer.round_trip > kMaxStatusDelay
+          ? std::min(kSlowIntervalFactor * peer.round_trip, kMaxSlowInterval)
+          : 0ns;
   const Duration interval =
-      peer.first_unanswered_time == kNever ? peer.request_interval : kMaxStatusDelay;
+      std::max(peer.first_unanswered_time == kNever ? peer.request_interval : kMaxStatusDelay,
+               slow_interval);
   return environment_.now >= peer.last_request_time + interval &&
          peer.request_barrier <= primary_.log.get_confirmed_barrier() &&
          !environment_.is_offline(partition);

@@ -182,6 +182,14 @@ bool DependentWrite::hand_off(PartitionId decider) {
       (may_be_contended() && !admit_prepares(parts))) [[unlikely]] {
     return true;
   }
+  // The home cannot abort a handoff, so its deadline would leave the outcome unknown.
+  if (environment_.admission.is_too_late(get_attempt().get_target(decider), get_wake_time(),
+                                         environment_.now)) [[unlikely]] {
+    refuse(RefusalReason::kOverloaded,
+           make_error(ErrorCode::kOverloaded,
+                      "the backlog of partition {} exceeds the remaining timeout", decider));
+    return true;
+  }
   const auto own_part = std::ranges::find(parts, primary_.id, &AccessBatch::Part::partition);
   const LocalWork work{
       .partition = primary_.id,

@@ -11,6 +11,9 @@ constexpr std::uint64_t kExpiryChecksPerRetention = 16;
 // A close record repeats at most this size of decisions for each epoch since the last repetition.
 constexpr std::size_t kDecisionBytesPerEpoch = 64 * kKiB;
 
+// Exceeds the epochs between an announcement and its durability in a healthy cluster.
+constexpr std::uint64_t kMinLagCount = 4;
+
 // Precondition: `first` <= `last`, and `first` is not lost.
 std::uint64_t count_epochs(Epoch first, Epoch last, const View& view) {
   std::uint64_t count = 0;
@@ -60,8 +63,24 @@ EpochLogger::EpochLogger(PrimaryPartition& primary)
   advance_to_announced_epoch();
 }
 
+// A partition advances only when its ack set has confirmed the previous advance.
+void EpochLogger::report_durable_lag() const {
+  WorkerEnvironment& environment = primary_.environment;
+  const DurabilitySettings& settings = environment.context.config.durability;
+  const Epoch announced = environment.epochs.announced;
+  const auto lags_by = [&](Epoch epoch, Duration duration) {
+    const auto count = std::max<std::uint64_t>(duration / settings.epoch_interval, kMinLagCount);
+    return epoch.generation == announced.generation && epoch.number + count <= announced.number;
+  };
+  if (lags_by(environment.epochs.durable, settings.max_durable_lag / 6)) [[unlikely]] {
+    environment.admission.record_durable_lag(
+        lags_by(primary_.state.get_epoch(), settings.max_durable_lag / 30), environment.now);
+  }
+}
+
 // A partition that is cut off stays in its epoch, so that a declaration can discard the later ones.
 void EpochLogger::advance_to_announced_epoch() {
+  report_durable_lag();
   Epoch announced = primary_.environment.epochs.announced;
   if (const View& view = primary_.environment.view; view.is_discarding_epochs) [[unlikely]] {
     const Epoch last = view.last_kept_epoch.value_or(Epoch{});

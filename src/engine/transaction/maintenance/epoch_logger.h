@@ -19,6 +19,8 @@ class EpochLogger {
   void close_epochs(DecisionService& decisions);
 
  private:
+  // Makes the admission stricter while the durable epoch is late.
+  void report_durable_lag() const;
   void append_close_record(Epoch closed_epoch);
   // Adds the last outage of the group to those of the partition, and drops the expired ones.
   void update_outages();
