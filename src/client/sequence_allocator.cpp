@@ -80,12 +80,11 @@ void SequenceAllocator::start_reservation(Sequence& sequence) {
   if (version == ReservationVersion::kProtocol6) {
     parameters.emplace_back(estimate_creation_generation(*id));
   }
-  call.initialize(
-      {sequence.reservation, std::move(parameters), {.schema_version = catalog.get_version()}}, {},
-      [this, &sequence, generation](const TransactionResult& result) {
-        result.is_ok() ? handle_reservation(sequence, generation, result)
-                       : handle_failure(sequence, result.get_status());
-      });
+  call.initialize({sequence.reservation, parameters, {.schema_version = catalog.get_version()}}, {},
+                  [this, &sequence, generation](const TransactionResult& result) {
+                    result.is_ok() ? handle_reservation(sequence, generation, result)
+                                   : handle_failure(sequence, result.get_status());
+                  });
   client_.scheduler.enqueue(call);
 }
 

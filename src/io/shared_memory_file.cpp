@@ -181,7 +181,7 @@ class SharedMemoryFile final : public File {
   }
 
   Status retry_in_overflow(const auto& change) {
-    const Status status = change();
+    Status status = change();
     if (status.is_ok() || overflow_file_ || !is_writer_) [[likely]] {
       return status;
     }

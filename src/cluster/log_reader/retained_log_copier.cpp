@@ -52,7 +52,7 @@ void RetainedLogCopier::handle_reply(const ReadLogReply& reply, TimePoint now) {
     return store_records(records_.get_view(), now);
   }
   request_time_ = now + kCopyRetryDelay;
-  std::ranges::rotate(copy_.sources, copy_.sources.begin() + 1);
+  std::rotate(copy_.sources.begin(), copy_.sources.begin() + 1, copy_.sources.end());
   if (!status.is_ok() && status.get_code() != ErrorCode::kUnavailable) {
     copy_.sources.pop_back();
     if (copy_.sources.empty()) {
