@@ -3,7 +3,6 @@
 The site calls `-sql`, as the package's does, and the cluster is at its memory limit. Control: the
 site calls `store_accounting` of examples/freeradius/accounting_policy.conf.
 """
-# Known issue: expected to fail.
 
 import os
 
