@@ -14,6 +14,10 @@
 - **Outside this release's control:** an earlier library can still execute a foreign ID again, because its own IDs are
   equally random, and it compares epochs by itself. A cluster that 0.3.0 restored has recorded nothing about that. One
   pair of clusters in 65,536 has equal tags, and one in 1,024 equal offsets.
+- **Equal tags, open:** the IDs and epochs of two such clusters have the same form and range, so the restored one cannot
+  tell them apart. Wider tags break programs ([ENG91](ENG91.md)). Considered, not built: the backup could name its
+  cluster, and the restore refuse another one with the same offset. That would stop one disaster recovery in 1,024 until
+  the cluster is created again, and forbid some restores into a running cluster for good.
 - **Cost:** 48 instead of 64 random bits among the sessions that open in one epoch; one byte in the catalog.
 - **Test:** `RestoredClusterTest.IdOfAnotherClusterIsExpired` and
   `ClientCoreTest.IdOfAnotherClusterDoesNotExecuteAfterARestore`.

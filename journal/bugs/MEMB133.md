@@ -18,5 +18,9 @@
 - **Remainder, fixed:** the tester of the fixes (a model) killed the arbitrator after it had removed its marker and before it had written all mirrors. A recovery discarded 8 to 13 acknowledged rows
   in 6 of 6 trials. The simulator cannot crash a process within a step. The worker now writes the mirrors first, and replaces the marker by a rename, so one proof always exists.
   `test_crash_of_a_new_witness_causes_no_cluster_recovery` failed 3 of 3 runs without that.
-- **Why that limit stays:** only the directory outlives a restart of the host, and it may be an old copy. A copy from an idle time equals the directory of a process that acknowledged nothing.
+- **Why no fix exists for a restart of the host:** take two runs in which a rack pauses in epoch E, and the other rack and the arbitrator lose power a few milliseconds later. In the first, the arbitrator
+  has acknowledged nothing. In the second, it has acknowledged one more commit of E, which no disk has yet. All that survives is the same in both, so the cluster acts the same.
+  If it keeps the paused rack's commits of E, that epoch becomes `durable` in the second run without one of its commits, against P2. So it must discard E in both. That is the limit of [MEMB6](MEMB6.md), which the guarantees state.
+  A sync before the first acknowledgement would tell the runs apart, at the cost of a sync in each failover. It only moves the second run by that sync, because E is then still not durable.
+- **Why the directory is no proof:** only the directory outlives a restart of the host, and it may be an old copy. A copy from an idle time equals the directory of a process that acknowledged nothing.
   Trusting it would let a replica without the last commits take over, which is worse than a recovery. An exit with code 0 now writes a proof that it has from shared memory to the disk.
