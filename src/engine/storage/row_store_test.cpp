@@ -336,6 +336,7 @@ TEST_F(RowStoreTest, ReplicasWithDifferentHashOrdersContinueEachOthersScan) {
     const auto expected_rows = read_all_pages(*open_scan(table), [] {});
     const std::array replicas = {copy_store(10), copy_store(20), copy_store(30)};
     std::vector<std::unique_ptr<TableScan>> scans;
+    scans.reserve(replicas.size());
     for (const auto& replica : replicas) {
       scans.push_back(open_scan(*replica, table));
     }

@@ -24,8 +24,8 @@ bool ReplicaScans::is_on_all_replicas(const Scan& scan) const {
          contains_members(scan.members, members);
 }
 
-void ReplicaScans::send_to_peers(const std::vector<Member>& members, const auto& message) {
-  for (const Member& member : members) {
+void ReplicaScans::send_to_peers(const auto& message) {
+  for (const Member& member : list_members()) {
     if (member.node != environment_.context.self.node &&
         environment_.view.active_version >= kVersion6) {
       environment_.context.transport.send(
@@ -79,8 +79,8 @@ ReplicaScans::Scan& ReplicaScans::open_scan(const OpenScanRequest& request, Part
   Scan& scan = add_scan(request.scan_id, std::move(snapshot), environment_.random());
   scan.opener = &opener;
   scan.has_all_rows = true;
-  send_to_peers(scan.members, CopyScan{partition_, request.scan_id, request.epoch,
-                                       request.schema_version, scan.token_key, request.targets});
+  send_to_peers(CopyScan{partition_, request.scan_id, request.epoch, request.schema_version,
+                         scan.token_key, request.targets});
   return scan;
 }
 
@@ -123,15 +123,14 @@ void ReplicaScans::end_primary_role() {
 void ReplicaScans::handle_client_message(const Message& message) {
   dispatch_message<CloseScan>(message, [&](const CloseScan& close) {
     close_scan(close.scan_id);
-    send_to_peers(list_members(), ScanLifetimeNotice{partition_, close.scan_id, true});
+    send_to_peers(ScanLifetimeNotice{partition_, close.scan_id, true});
   });
   dispatch_message<ExtendScan>(message, [&](const ExtendScan& extension) {
     if (Scan* scan = find_scan(extension.scan_id)) {
       record_client(*scan, message.sender);
     }
     extend_scan(extension.scan_id);
-    send_to_peers(environment_.view.get_group(partition_).live,
-                  ScanLifetimeNotice{partition_, extension.scan_id});
+    send_to_peers(ScanLifetimeNotice{partition_, extension.scan_id});
   });
 }
 
@@ -171,7 +170,7 @@ void ReplicaScans::request_page(const Requester& requester, const ScanPageReques
     return;
   }
   if (request.page_index == 0 && !scan->is_page_requested) {  // This client cannot use the copies.
-    send_to_peers(scan->members, ScanLifetimeNotice{partition_, request.scan_id, true});
+    send_to_peers(ScanLifetimeNotice{partition_, request.scan_id, true});
   }
   if (const PartitionScan::Page* page = scan->snapshot.find_page();
       page != nullptr && !page->is_last && request.page_index == page->end.page_index) {
@@ -208,7 +207,6 @@ std::optional<Endpoint> ReplicaScans::request_page(const Requester& requester,
     }
     if (is_new) {
       send_to_peers(
-          environment_.view.get_group(partition_).live,
           ScanProgressNotice{partition_, request.scan_id, request.page_index, request.token});
     }
   }

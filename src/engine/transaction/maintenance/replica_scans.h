@@ -99,7 +99,8 @@ class ReplicaScans final : public WriteObserver {
   [[nodiscard]] Status make_missing_scan_error(ScanId scan_id) const;
   // Returns the live and the suspended processes of the partition's group.
   [[nodiscard]] std::vector<Member> list_members() const;
-  void send_to_peers(const std::vector<Member>& members, const auto& message);
+  // A suspended replica keeps its scans, so it needs the messages too.
+  void send_to_peers(const auto& message);
 
   WorkerEnvironment& environment_;
   const PartitionId partition_;

@@ -1,3 +1,4 @@
+#include "cluster/replication/messages.h"
 #include "protocol/scan_messages.h"
 #include "testing/history/workload_schema.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
@@ -100,6 +101,30 @@ TEST_P(ScanScenarioTest, ResumedNodeGetsItsPrimariesBackDuringTheScan) {
   run_for(2s);
   resume_node(kA);
   wait_until("the return of the primaries", [&] { return has_primary(kA); });
+  expect_exact_snapshot();
+}
+
+TEST_P(ScanScenarioTest, ReplicaKeepsTheScanThroughASuspensionBeyondTheIdleTimeout) {
+  options_.config.transaction.scan_idle_timeout = 1s;
+  start_cluster();
+  open_scan();
+  // It hears its peers, but cannot return.
+  const int& held_count = intercept_frames<StreamAck>(
+      FrameAction::kHold,
+      [](const FrameEvent& event, const auto&) { return event.sender.node == kA; });
+  wait_until_removed({kA});
+  for (int count = 0; count < 8; ++count) {
+    EXPECT_EQ(to_string(read_pages(4)), "ok");
+    run_for(200ms);
+  }
+  EXPECT_GT(held_count, 0);
+  release_frames();
+  while (!is_live(kA)) {
+    EXPECT_EQ(to_string(read_pages(1)), "ok");
+    run_for(200ms);
+  }
+  crash_nodes(peers_);
+  ASSERT_FALSE(is_finished_);
   expect_exact_snapshot();
 }
 
