@@ -7,5 +7,5 @@
   row that is locked and has no check gets one. That also covers joins and queries that omit the key (KB16).
 - **Rejected:** keeping the first query's checks. A write between the two queries would then fail the owner for no reason.
 - **Cost:** one more request if a query locks a row again without a check. A write that passes the lock of a joined row now fails the owner.
-- **Open:** in a compiled call, only the first table of a join gets checks.
+- **Compiled calls:** the reply does not tell which rows a query has returned, so each row that it has read and locked gets a check.
 - **Tests:** `test_write_that_passes_a_row_lock_fails_its_holder`, `chk51_*.py`.

@@ -62,8 +62,12 @@ def test_advisory_lock_lasts_until_its_gateway_stops_renewing_it(shared_cluster,
     "SELECT id FROM account ORDER BY phone || 'x' DESC LIMIT 1 FOR UPDATE; "
     "SELECT FROM account WHERE phone = '+1' FOR UPDATE",
     "SAVEPOINT s; SELECT lock_account(1); ROLLBACK TO s; SELECT lock_account(1)",
-    "SELECT lock_account(1)"])
+    "SELECT lock_account(1)", "SELECT lock_previous_account(2)"])
 def test_write_that_passes_a_row_lock_fails_its_holder(connection, other, locking_query):
+    connection.execute("""
+        CREATE OR REPLACE FUNCTION lock_previous_account(key int) RETURNS int LANGUAGE sql AS
+        'SELECT b.id FROM account a JOIN account b ON b.id = a.id - 1 WHERE a.id = key FOR UPDATE'
+        """)
     connection.execute("CREATE OR REPLACE FUNCTION lock_account(key int) RETURNS int LANGUAGE sql "
                        "AS 'SELECT id FROM account WHERE id = key FOR UPDATE'")
     connection.execute(f"BEGIN; {locking_query}")

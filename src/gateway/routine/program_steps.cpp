@@ -71,11 +71,11 @@ bool ProgramSteps::lock_rows(SqlTransaction& transaction, const TransactionResul
         }
       }
     }
-    // Only the first source with one row for its key is known to return what it has read.
+    // The reply does not tell which rows the query has returned, so all that it has read count.
     std::vector<SqlTransaction::LockedRow> returned_rows;
-    if (plan.target.offset == 0 && reply[source->operation].has_row() &&
-        (plan.access.kind == KeyKind::kPrimary || plan.access.kind == KeyKind::kUnique)) {
-      returned_rows.push_back({step.table, keys.at(0)});
+    for (std::size_t index = 0; reply[source->operation].has_row() && index < keys.size();
+         ++index) {
+      returned_rows.push_back({step.table, keys[index]});
     }
     if (transaction.lock_rows(*step.table, std::move(lock_keys))) {
       transaction.lease_rows(step.table, std::move(keys));
