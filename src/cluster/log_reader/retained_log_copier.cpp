@@ -110,7 +110,7 @@ void RetainedLogCopier::send_request(const View& view, TimePoint now) {
   const NodeId self = context_.self.node;
   std::vector<NodeId> peers;
   if (view.topology.get_group(partition) == view.topology.get_group(self)) {
-    for (const Member member : view.get_group(partition).live) {
+    for (const Member member : view.get_group(partition).list_counted_disks()) {
       if (member.node != self) {
         peers.push_back(member.node);
       }
