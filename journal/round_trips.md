@@ -81,8 +81,9 @@ The tunnels carry about 95 MB/s, so 24 nodes cannot pass 650,000 tx/s.
 | Close records repeat the undelivered decisions 32 times less often | 583,000 | 91 | 75% |
 | The same, and LZ4 on all links between nodes | 682,000 | 56 | 78% |
 
-With half of the bytes, the workers of the slowest hosts are the limit at once. Neither change was kept: the first lengthens the copy for a seal, and compression before encryption
-lets the size of a packet reveal its contents.
+With half of the bytes, the workers of the slowest hosts are the limit at once. The compression was not kept, because before encryption it lets the size of a packet reveal its contents.
+The close records now repeat at most a sixteenth of the log, for another reason: while a rack is absent, those of 96 partitions could send the arbitrator 150 MB/s. It lengthens the copy for a seal,
+under `charging` by about 0.2 s of log.
 
 ## Not built
 
@@ -95,3 +96,8 @@ lets the size of a packet reveal its contents.
 
 - The pacing was not the whole cause. With T = 2 ms, `charging` was no faster than with 8, because the replication window and the queues at the hosts took over.
 - A budget of 8,000 alone gave `telco` a T of 2 ms, and overloaded the generators' machines.
+
+## At full size
+
+The questions: what do the changes gain against 0.5.0 on the same machines with 40 million subscribers, and how many requests fail through a pause, a kill and a rack's loss while three hosts have half of their CPU time?
+A first run has small data, to find faults cheaply.

@@ -6,9 +6,12 @@
 namespace tessdb::transaction_testing {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ElementsAre;
+using ::testing::Gt;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Lt;
 
 // Group 0, with partitions 0 and 1, goes offline. Partitions 2 and 3 hold its logs.
 struct OfflineGroupTest : ::testing::Test, AccountCluster {
@@ -137,6 +140,29 @@ TEST_F(OfflineGroupTest, HomeKeepsADecisionUntilTheParticipantsReturnIsDurable) 
   install_seal(kGroup, std::nullopt);
   run_for(1s);
   EXPECT_THAT(get_state({2}).get_open_decisions(), IsEmpty());
+}
+
+TEST_F(OfflineGroupTest, CloseRecordsRepeatDecisionsInProportionToTheLog) {
+  std::map<RecordType, std::size_t>& appended_bytes = get_log({0}).appended_bytes;
+  std::uint64_t epoch_number = 10;
+  const auto measure_close_bytes = [&] {
+    appended_bytes.clear();
+    announce_epoch(++epoch_number, 0);
+    return appended_bytes[RecordType::kEpochClose];
+  };
+  measure_close_bytes();
+  hold_messages<CommitAcknowledgement>();
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(find_code(send_program(make_transfer(ids[0], ids[2], 0))), ErrorCode::kOk);
+  }
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_THAT(measure_close_bytes(), AllOf(Gt(0), Lt(100)));
+  }
+  for (int index = 0; index < 3000; ++index) {
+    ASSERT_EQ(find_code(send_program(make_transfer(ids[0], ids[0], 0))), ErrorCode::kOk);
+  }
+  EXPECT_GT(measure_close_bytes(), 3000);
+  EXPECT_LT(measure_close_bytes(), 100);
 }
 
 TEST(OutageTest, PausesTheRetentionOfOutcomes) {

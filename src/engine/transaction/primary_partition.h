@@ -28,6 +28,7 @@ struct PrimaryPartition {
   LogPosition append_record(const Record& record) {
     scratch.record.clear();
     encode(scratch.record, record);
+    appended_bytes += scratch.record.size();
     return log.append_record(Record::kType, scratch.record.get_view());
   }
 
@@ -76,6 +77,7 @@ struct PrimaryPartition {
   LockWaiters waiters;
   LeaseTable leases{state.get_store(), waiters};
   ScratchSpace& scratch = environment.scratch;
+  std::uint64_t appended_bytes = 0;  // Of the payloads that append_record has logged.
 };
 
 }  // namespace tessdb

@@ -33,6 +33,7 @@ class ManualLog final : public PrimaryLog {
 
   LogPosition append_record(RecordType type, ByteView payload) override {
     ++last_.lsn;
+    appended_bytes[type] += payload.size();
     append_log_record(unconfirmed_records_, {type, last_, payload});
     primary_->apply_record({type, last_, payload}, true);
     request_barrier();
@@ -61,6 +62,8 @@ class ManualLog final : public PrimaryLog {
     std::swap(primary_, backup_);
     last_.term = term;
   }
+
+  std::map<RecordType, std::size_t> appended_bytes;
 
  private:
   ReplicatedState* primary_;

@@ -29,6 +29,11 @@ class DecisionService {
   [[nodiscard]] bool has_capacity(std::size_t remote_write_size) const {
     return remote_write_size == 0 || effect_bytes_ + remote_write_size <= kMaxNodePayloadSize / 2;
   }
+  // Returns the approximate size of the undelivered decisions in a close record.
+  [[nodiscard]] std::size_t estimate_undelivered_bytes() const {
+    constexpr std::size_t kBytesPerDecision = 64;
+    return effect_bytes_ + kBytesPerDecision * deliveries_.size();
+  }
   void handle_acknowledgement(const CommitAcknowledgement& acknowledgement);
   // Precondition: this primary is not running `attempt`.
   void answer_participant(const AttemptId& attempt, PartitionId participant);

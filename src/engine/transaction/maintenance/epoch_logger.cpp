@@ -8,8 +8,10 @@ namespace {
 // Retained data is freed at most this fraction of its retention late.
 constexpr std::uint64_t kExpiryChecksPerRetention = 16;
 
-// A close record repeats at most this size of decisions for each epoch since the last repetition.
-constexpr std::size_t kDecisionBytesPerEpoch = 64 * kKiB;
+// A close record repeats decisions of this size, plus a fraction of the records since the last
+// repetition. Slow deliveries would otherwise enlarge the log that delays them.
+constexpr std::size_t kAlwaysRepeatedBytes = 1 * kKiB;
+constexpr std::size_t kLogBytesPerRepeatedByte = 16;
 
 // Exceeds the epochs between an announcement and its durability in a healthy cluster.
 constexpr std::uint64_t kMinLagCount = 4;
@@ -113,15 +115,18 @@ void EpochLogger::close_epochs(DecisionService& decisions) {
   }
   if (can_close_before(first_open_epoch)) {
     decisions.forget_acknowledged_decisions();
-    append_close_record({first_open_epoch.generation, first_open_epoch.number - 1});
+    append_close_record({first_open_epoch.generation, first_open_epoch.number - 1},
+                        decisions.estimate_undelivered_bytes());
   }
 }
 
 // New witnesses may hold no earlier close record, so the first one of a term always has decisions.
-void EpochLogger::append_close_record(Epoch closed_epoch) {
+void EpochLogger::append_close_record(Epoch closed_epoch, std::size_t decision_bytes) {
   EpochCloseDetails details{primary_.state.get_epoch()};
-  const std::pair position(primary_.log.get_term(), closed_epoch.number);
-  const bool repeats_decisions = position >= next_repetition_;
+  const bool repeats_decisions =
+      primary_.log.get_term() != repetition_term_ ||
+      decision_bytes <= kAlwaysRepeatedBytes + (primary_.appended_bytes - repetition_offset_) /
+                                                   kLogBytesPerRepeatedByte;
   std::vector<Lsn> decision_lsns;
   if (repeats_decisions) {
     std::tie(details.undelivered_decisions, decision_lsns) = primary_.state.collect_decisions();
@@ -133,8 +138,8 @@ void EpochLogger::append_close_record(Epoch closed_epoch) {
   }
   primary_.append_record(EpochCloseRecord{closed_epoch, {encoded_details.get_view()}});
   if (repeats_decisions) {
-    next_repetition_ = {position.first,
-                        position.second + primary_.scratch.record.size() / kDecisionBytesPerEpoch};
+    repetition_term_ = primary_.log.get_term();
+    repetition_offset_ = primary_.appended_bytes;
   }
 }
 

@@ -21,7 +21,7 @@ class EpochLogger {
  private:
   // Makes the admission stricter while the durable epoch is late.
   void report_durable_lag() const;
-  void append_close_record(Epoch closed_epoch);
+  void append_close_record(Epoch closed_epoch, std::size_t decision_bytes);
   // Adds the last outage of the group to those of the partition, and drops the expired ones.
   void update_outages();
   // Logs a change of the leader's epoch_interval. Returns the history, which is not empty.
@@ -33,8 +33,9 @@ class EpochLogger {
   Epoch first_epoch_;            // This primary logs nothing in an earlier epoch, and closes none.
   Epoch last_expiry_check_;
   Epoch next_expiry_check_;
-  // The term and epoch number from which a close record repeats the undelivered decisions.
-  std::pair<Term, std::uint64_t> next_repetition_;
+  // Of the last close record that has repeated the undelivered decisions.
+  std::optional<Term> repetition_term_;
+  std::uint64_t repetition_offset_ = 0;  // PrimaryPartition::appended_bytes after it.
 };
 
 }  // namespace tessdb
