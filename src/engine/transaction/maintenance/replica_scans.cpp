@@ -51,9 +51,13 @@ bool ReplicaScans::reserve_scan_slot() {
     const auto oldest = std::ranges::min_element(
         scans_, {}, [](const auto& entry) { return entry.second.idle_start_time; });
     if (environment_.now >= oldest->second.idle_start_time + kMinEvictionIdleTime) {
-      close_scan(oldest->first);
-      environment_.count_event("evicted_scans_total",
-                               "Idle scans that ended because max_scan_count was reached");
+      const ScanId scan_id = oldest->first;
+      close_scan(scan_id);
+      if (is_primary_) {
+        send_to_peers(ScanLifetimeNotice{partition_, scan_id, true});
+        environment_.count_event("evicted_scans_total",
+                                 "Idle scans that ended because max_scan_count was reached");
+      }
     }
   }
   return scans_.size() < limit;
