@@ -52,9 +52,24 @@ Steal time is that of the core on which the worker last ran. Only a unit test co
 
 A lower limit for the round trip itself was not built: a node that is 1.5 ms away would never return.
 
+## A host that pauses every few seconds
+
+In logs of 24 machines under 250,000 `charging` tx/s, hosts with 20 to 50% steal time were suspended as silent and resumed 0.2 s later, 20 times in a minute. The timeout
+was at its bound of 75 ms, and the gaps were 75 to 220 ms. They came every 0.5 to 9 s, so the flap damper, which forgets after 2 s, never exceeded 800 ms.
+
+| Option | Judgement |
+|---|---|
+| A longer memory of the flap damper | Not built: a healthy host would wait 10 s after a few unrelated pauses, and a starved one would still return every 10 s |
+| The peer counts gaps, and calls the node slow | Not built: the slow host sees gaps in its healthy peer's messages too |
+| **A timeout for each peer, of twice its third-longest gap, up to 200 ms** | Chosen. In the simulator, ten pauses of 110 to 170 ms cause 3 suspensions instead of 10 |
+| **A node with a CPU shortage stays out after its second suspension in 30 s** | Chosen, for longer pauses. Six pauses of 300 ms cause 2 suspensions instead of 6 |
+
+The first version counted every gap, and so waited for a node that paused for 100 ms in each 700 ms. `FlappingNodeIsReadmittedWithBackoff` failed, and rightly: the flap
+damper keeps such a node out, which costs less. Only the first gap of a burst counts now. Neither option has been measured on real hosts with steal time.
+
 ## False suspensions on a jittery network
 
 The timeout was four times the recurring delay, but at most 75 ms. A network with a p99 of 15 to 34 ms is always at that bound, and its tail exceeds it. Raising the bound for
 any recurring delay had been tried, and slowed the reaction to pauses on a busy machine ([failure_detection.md](failure_detection.md)). The new term is eight times the median
 of the longest delays of 30 seconds, up to 200 ms. It stays below 75 ms unless most seconds have a delay of over 9 ms. The cost: on such a network, a real pause stalls its
-group for up to 200 ms instead of 75 ms.
+group for up to 200 ms instead of 75 ms. In those logs, healthy pairs had a timeout of 30 ms, so it does nothing for their single gaps.

@@ -18,6 +18,7 @@ void RecurringDelay::set_longest_delay(Duration delay) {
   std::array<Duration, kWindowCount / 2> upper_half{};
   std::ranges::partial_sort_copy(longest_delays_, upper_half, std::greater<>());
   recurring_delay_ = upper_half[1];
+  frequent_delay_ = upper_half[2];
   typical_delay_ = upper_half.back();
 }
 

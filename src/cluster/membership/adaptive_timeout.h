@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "common/settings/membership.h"
@@ -23,6 +24,8 @@ class RecurringDelay {
   void advance_window(TimePoint now);
 
   [[nodiscard]] Duration get_delay() const { return recurring_delay_; }
+  // Returns the third-longest one, which two pauses do not raise either.
+  [[nodiscard]] Duration get_frequent_delay() const { return frequent_delay_; }
   // Returns the median of the maximum delays of the windows.
   [[nodiscard]] Duration get_typical_delay() const { return typical_delay_; }
 
@@ -37,6 +40,7 @@ class RecurringDelay {
   std::size_t window_index_ = 0;
   TimePoint window_end_ = TimePoint::min();
   Duration recurring_delay_{};
+  Duration frequent_delay_{};
   Duration typical_delay_{};
 };
 
@@ -60,6 +64,13 @@ class AdaptiveTimeout {
   }
 
   [[nodiscard]] Duration get_timeout() const;
+  // Returns the timeout for one peer whose own gaps, up to descheduled_worker_timeout, are
+  // `pauses`. To wait for a host that pauses often costs less than to suspend and resume it each
+  // time.
+  [[nodiscard]] Duration get_timeout(const RecurringDelay& pauses) const {
+    return std::max(get_timeout(), std::min(2 * pauses.get_frequent_delay(),
+                                            settings_.descheduled_worker_timeout));
+  }
 
  private:
   const MembershipSettings& settings_;

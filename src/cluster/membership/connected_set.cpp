@@ -86,9 +86,9 @@ class ConnectedSetSelector {
           has_uncongested_peer(node)) {
         continue;
       }
-      // The report outlasts a change of witnesses, after which the suspect delays only its peers.
+      // Only a peer has a comparable load. A slow witness is replaced without a suspension.
       const bool is_harmless =
-          suspicion.fault == Fault::kSlow && !shares_ack_set(reporter, *listed);
+          suspicion.fault == Fault::kSlow && !contains_member(view_.get_group(node).live, reporter);
       if (node == kArbitratorId || !health_[node.value].is_connected || is_harmless) {
         raise_fault(node, suspicion.fault);
       } else if (contains_member(view_.get_group(node).live, *listed)) {
@@ -148,12 +148,6 @@ class ConnectedSetSelector {
     const auto [lower, higher] = std::minmax(first, second);
     return lower.node != kArbitratorId ||
            contains_member(view_.get_group(higher.node).witnesses, peer_reports_.get_arbitrator());
-  }
-
-  [[nodiscard]] bool shares_ack_set(Member first, Member second) const {
-    return std::ranges::any_of(view_.groups, [&](const GroupView& group) {
-      return contains_members(group.get_ack_set(), {first, second});
-    });
   }
 
   void raise_fault(NodeId node, Fault fault) {

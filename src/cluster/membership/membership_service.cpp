@@ -166,6 +166,9 @@ NodeStatus MembershipService::get_status(TimePoint now) const {
   if (replica_ && report.has_slow_link && status.state != NodeState::kLive) {
     status.reason = "the node's link is slow";
   }
+  if (report.yields_to_peer && report.has_cpu_shortage && status.state != NodeState::kLive) {
+    status.reason = "the node's host withholds CPU time";
+  }
   if (replica_ && status.state == NodeState::kLive && !report.has_complete_memory) {
     // After a cluster recovery, a durable epoch shows that every primary serves.
     const View& view = *get_view();
@@ -280,12 +283,26 @@ void MembershipService::install_view(const View& view, TimePoint now) {
   } else if (witness_workers_) {
     witness_workers_->install_view(view);
   }
+  record_own_state(view, now);
   view_changer_.start_instance();
   peers_.install_view(view, now);
   heartbeats_.handle_view_change();
   context_.learn_addresses(view.topology);
   set_view_gauges(context_.metrics, view, {context_.self.node, context_.incarnation});
   update_report(now);
+}
+
+void MembershipService::record_own_state(const View& next, TimePoint now) {
+  const bool is_suspended =
+      get_node_state(next, {context_.self.node, context_.incarnation}) == NodeState::kSuspended;
+  if (is_suspended == (get_state() == NodeState::kSuspended)) {
+    return;
+  }
+  is_suspension_repeated_ =
+      is_suspended && resumption_time_ > now - 3 * context_.config.membership.max_readmission_delay;
+  if (!is_suspended) {
+    resumption_time_ = now;
+  }
 }
 
 // A process without a view also waits for its disk summary, which tells whether it is empty.
@@ -440,8 +457,13 @@ TimePoint MembershipService::update_report(TimePoint now) {
   if (get_view() && replica_) {
     report.yields_to_peer =
         std::ranges::any_of(get_view()->get_group(context_.self.node).live, [&](Member member) {
+          const NodeReport& peer = peers_.get_peer(member.node).report;
+          // A host that withholds CPU time also pauses, and each suspension stalls the group.
+          const bool has_better_host = is_suspension_repeated_ && report.has_cpu_shortage &&
+                                       !is_degraded(peer) && !peer.is_draining &&
+                                       !peer.has_bad_disk;
           return member.node != context_.self.node &&
-                 has_better_link(*get_view(), peers_.get_peer(member.node).report, report);
+                 (has_better_link(*get_view(), peer, report) || has_better_host);
         });
     deadline = replica_->update_report(*get_view(), report, now);
   } else if (get_view()) {

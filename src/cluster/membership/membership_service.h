@@ -77,6 +77,8 @@ class MembershipService final : public Actor {
   void handle_chosen_view(Proposal chosen, TimePoint now);
   void handle_provisional_view(View view);
   void install_view(const View& view, TimePoint now);
+  // Call it before `next` replaces the current view.
+  void record_own_state(const View& next, TimePoint now);
   void start_if_ready(TimePoint now);
   void pass_exit_record_to_workers();
   // Adds the predecessors to `report`, unless this process has replaced them or cannot do so.
@@ -110,6 +112,8 @@ class MembershipService final : public Actor {
   // The generation of the first view, if the disk was empty and that view discards epochs.
   std::optional<std::uint32_t> joined_discarding_generation_;
   TimePoint next_rejection_check_ = kNever;
+  TimePoint resumption_time_ = TimePoint::min();  // The end of this process's last suspension.
+  bool is_suspension_repeated_ = false;           // It is suspended, and that was recent.
   AckSetContact ack_set_contact_;
   std::map<NodeId, TimePoint> suspicion_start_times_;  // Of the unreachable nodes.
   Blocker history_conflict_;

@@ -132,6 +132,16 @@ TEST(SlowMachinePlannerTest, GroupWithACpuShortageIsNotChosenAsWitness) {
   EXPECT_EQ(peer_reports.change_view(), "1 2 | 3 s4 w1 w2 | 5 6");
 }
 
+TEST(SlowMachinePlannerTest, WitnessDoesNotGetABusyReplicaSuspendedAsSlow) {
+  TestPeerReports peer_reports(2, 3);
+  peer_reports.silence_node(3, 1, Fault::kSilent);
+  ASSERT_EQ(peer_reports.change_view(), "1 2 s3 w4 w5 w6 | 4 5 6");
+  peer_reports.report_suspicion(4, 2, Fault::kSlow);
+  EXPECT_EQ(peer_reports.change_view(), "unchanged");
+  peer_reports.report_suspicion(1, 2, Fault::kSlow);
+  EXPECT_EQ(peer_reports.change_view(), "1 s3 s2 w4 w5 w6 | 4 5 6");
+}
+
 // Node 3 is the last replica of group 1, and its link is congested. Nodes 5 and 6 witness for it.
 class CongestedLastReplicaTest : public testing::Test {
  protected:

@@ -117,6 +117,9 @@ TimePoint WorkerMonitor::poll(TimePoint now) {
     send_heartbeats(now);
     link_prober_.send_probes(now);
     timeout_.advance_window(now);
+    for (Peer& peer : peers_) {
+      peer.pauses.advance_window(now);
+    }
     timeout_gauge_.set(timeout_.get_timeout() / 1us);
   }
   if (now >= slowness_window_end_) {
@@ -147,6 +150,7 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
   }
   discount_own_pause(now);
   link_prober_.install_view(view);
+  is_live_ = is_live_process(view, {context_.self.node, context_.incarnation});
   std::map<Endpoint, bool> workers = list_watched_workers(view, context_);
   for (Peer& peer : peers_) {
     peer.is_unconfirmed |= get_link_fault(peer, now) != Fault::kNone;
@@ -168,10 +172,13 @@ void WorkerMonitor::install_view(const View& view, TimePoint now) {
                               .last_contact = now,
                               .silence_start = now,
                               .next_link_reset = now,
-                              .last_heartbeat = now}
+                              .last_heartbeat = now,
+                              .pauses = {1s, settings_.descheduled_worker_timeout}}
                        : *known;
     if (known != nullptr && known->member == peer.member) {
-      peer.slowness = known->slowness;
+      peer.slowness = is_live_ ? known->slowness : SlownessDetector();
+      peer.pauses = known->pauses;
+      peer.last_pause_end = known->last_pause_end;
     }
     peer.actor_index = worker.actor_index;
     peer.is_listed = listed != nullptr;
@@ -226,8 +233,16 @@ void WorkerMonitor::handle_progress_reply(Member sender, ActorIndex actor_index,
 
 void WorkerMonitor::end_silence(Peer& peer, TimePoint now) {
   discount_own_pause(now);
+  const Duration silence = now - peer.silence_start;
   if (peer.shares_ack_set) {
-    timeout_.record_peer_delay(now - peer.silence_start - kWorkerHeartbeatInterval);
+    timeout_.record_peer_delay(silence - kWorkerHeartbeatInterval);
+  }
+  // A pause that has suspended the peer ends outside the ack set. A peer whose pauses follow each
+  // other within flap_window is not worth the wait, and FlapDamper keeps it out.
+  if (silence >= settings_.min_suspicion_timeout &&
+      std::exchange(peer.last_pause_end, now) <= now - settings_.flap_window &&
+      (peer.shares_ack_set || peer.is_unconfirmed)) {
+    peer.pauses.record_delay(silence - kWorkerHeartbeatInterval);
   }
   if (std::exchange(peer.is_queried, false) ||
       (peer.shares_ack_set && !report_.suspicions.empty())) {
@@ -304,13 +319,17 @@ void WorkerMonitor::finish_slowness_window(TimePoint now) {
   slowness_window_end_ = now + settings_.slow_node_timeout / SlownessDetector::kWindowCount;
   const Duration own_delay = own_scheduling_delay_.take_mean();
   for (Peer& peer : peers_) {
-    peer.slowness.finish_window(settings_, own_delay, now);
+    if (is_live_) {
+      peer.slowness.finish_window(settings_, own_delay, now);
+    } else {
+      peer.slowness = {};  // Without a load, this worker is no measure for one that has it.
+    }
   }
 }
 
 // Jitter extends this timeout by as much as it extends the suspicion timeout.
-Duration WorkerMonitor::get_exclusion_timeout() const {
-  return timeout_.get_timeout() +
+Duration WorkerMonitor::get_exclusion_timeout(const Peer& peer) const {
+  return timeout_.get_timeout(peer.pauses) +
          std::max(Duration{}, settings_.exclusion_timeout - settings_.min_suspicion_timeout);
 }
 
@@ -319,10 +338,10 @@ Fault WorkerMonitor::get_link_fault(const Peer& peer, TimePoint now) const {
   if (peer.shares_ack_set && peer.is_stopped) {
     return Fault::kStopped;
   }
-  if (silence >= get_exclusion_timeout()) {
+  if (silence >= get_exclusion_timeout(peer)) {
     return Fault::kUnreachable;
   }
-  return silence >= timeout_.get_timeout() ? Fault::kSilent : Fault::kNone;
+  return silence >= timeout_.get_timeout(peer.pauses) ? Fault::kSilent : Fault::kNone;
 }
 
 Fault WorkerMonitor::get_fault(const Peer& peer, TimePoint now) const {
@@ -343,7 +362,7 @@ void WorkerMonitor::report_suspicions(TimePoint now) {
             "suspecting node {} ({}); its last message was {} ms ago, and the suspicion timeout is "
             "{} ms",
             peer.member.node, to_string(fault), (now - peer.last_contact) / 1ms,
-            timeout_.get_timeout() / 1ms);
+            timeout_.get_timeout(peer.pauses) / 1ms);
       }
     }
   }
@@ -358,7 +377,7 @@ TimePoint WorkerMonitor::get_next_deadline(TimePoint now) const {
   TimePoint deadline = next_heartbeat_;
   for (const Peer& peer : peers_) {
     deadline = std::min(deadline, get_query_time(peer));
-    const TimePoint suspicion_time = peer.silence_start + timeout_.get_timeout();
+    const TimePoint suspicion_time = peer.silence_start + timeout_.get_timeout(peer.pauses);
     if (peer.shares_ack_set && suspicion_time > now) {
       deadline = std::min(deadline, suspicion_time);
     }

@@ -56,6 +56,8 @@ class WorkerMonitor final : public Actor {
     TimePoint next_link_reset;
     TimePoint last_heartbeat;
     SlownessDetector slowness;
+    RecurringDelay pauses;
+    TimePoint last_pause_end = TimePoint::min();
   };
 
   [[nodiscard]] Peer* find_peer(Endpoint worker);
@@ -71,7 +73,7 @@ class WorkerMonitor final : public Actor {
   void query_silent_peers(TimePoint now);
   void send_heartbeats(TimePoint now);
   void finish_slowness_window(TimePoint now);
-  [[nodiscard]] Duration get_exclusion_timeout() const;
+  [[nodiscard]] Duration get_exclusion_timeout(const Peer& peer) const;
   // Like get_fault, but never kSlow: the messages of a slow peer arrive.
   [[nodiscard]] Fault get_link_fault(const Peer& peer, TimePoint now) const;
   [[nodiscard]] Fault get_fault(const Peer& peer, TimePoint now) const;
@@ -87,6 +89,7 @@ class WorkerMonitor final : public Actor {
   LinkProber link_prober_{context_};
   WorkerSuspicions report_;
   std::optional<ViewNumber> fenced_view_;
+  bool is_live_ = false;
   bool is_restoring_ = false;
   bool has_done_long_work_ = false;  // Since the last heartbeat.
   TimePoint last_run_time_;

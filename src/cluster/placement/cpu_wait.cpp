@@ -8,8 +8,8 @@ namespace {
 // A starved worker waits this much of the time beyond kStarvedWaitRatio times the expected wait.
 constexpr double kMinStarvedShare = 0.1;
 constexpr double kStarvedWaitRatio = 2;
-constexpr double kMinWaitPerRunTime = 2.0 / 3;
-constexpr int kStarvedIntervalCount = 4;
+constexpr double kMinWaitPerRunTime = 0.5;
+constexpr std::size_t kStarvedIntervalCount = 4;
 constexpr double kMaxRecoveredShare = 0.05;
 constexpr double kRecoveredWaitRatio = 1.25;
 constexpr int kRecoveredIntervalCount = 10;
@@ -32,8 +32,9 @@ void CpuWaitDetector::record_interval(CpuWaitReport own,
   const double expected_share = compute_expected_wait_share(own, references);
   const bool is_starved = own.wait_share >= kMinStarvedShare + kStarvedWaitRatio * expected_share &&
                           own.wait_share >= kMinWaitPerRunTime * own.run_share;
-  starved_interval_count_ = is_starved ? starved_interval_count_ + 1 : 0;
-  if (starved_interval_count_ >= kStarvedIntervalCount) {
+  starved_intervals_ <<= 1;
+  starved_intervals_[0] = is_starved;
+  if (is_starved && starved_intervals_.count() >= kStarvedIntervalCount) {
     shortage_ = CpuShortage::kSevere;
     recovered_interval_count_ = 0;
     recovery_margin_ = 0;

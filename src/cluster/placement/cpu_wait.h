@@ -3,6 +3,7 @@
 // A worker with spare time loses little time within its iterations, which CpuShortageDetector
 // measures. It wakes up late instead. See journal/slow_machine_blame.md.
 
+#include <bitset>
 #include <span>
 
 #include "cluster/placement/cpu_shortage.h"
@@ -29,7 +30,7 @@ class CpuWaitDetector {
   void record_recovery_margin(double margin);
 
   CpuShortage shortage_ = CpuShortage::kNone;
-  int starved_interval_count_ = 0;
+  std::bitset<5> starved_intervals_;  // The latest ones. Steal time varies from second to second.
   int recovered_interval_count_ = 0;
   double recovery_margin_ = 0;  // By which those intervals together stayed below their limits.
 };

@@ -27,7 +27,9 @@ TEST_F(CpuWaitDetectorTest, IgnoresOnePauseSharedContentionAndUnevenLoad) {
 }
 
 TEST_F(CpuWaitDetectorTest, WorkerThatWakesUpLateHasAShortageUntilThatEnds) {
-  EXPECT_EQ(record_intervals(4, {0.5, 0.1}, {{0.6, 0.1}, {0.12, 0.15}}), CpuShortage::kSevere);
+  record_intervals(2, {0.5, 0.1}, {{0.12, 0.15}});
+  record_intervals(1, {0.2, 0.1}, {{0.12, 0.15}});
+  EXPECT_EQ(record_intervals(2, {0.5, 0.1}, {{0.6, 0.1}, {0.12, 0.15}}), CpuShortage::kSevere);
   EXPECT_EQ(record_intervals(100, {0.3, 0.05}, {{0.15, 0.25}}), CpuShortage::kSevere);
   for (int count = 0; count < 5; ++count) {
     record_intervals(1, {0.1, 0.05}, {{0.2, 0.25}});

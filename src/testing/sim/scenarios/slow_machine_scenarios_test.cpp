@@ -397,5 +397,65 @@ TEST_P(SlowMachineScenarioTest, CongestedReplicasAreNotPromotedInTurn) {
   }
 }
 
+TEST_P(SlowMachineScenarioTest, TimeoutFollowsTheFrequentPausesOfOneHost) {
+  start_cluster();
+  for (int count = 0; count < 10; ++count) {
+    pause_nodes({kB}, 110ms + count % 3 * 30ms);
+    run_for(2500ms);
+  }
+  EXPECT_EQ(get_counter("node_suspensions_total"), 3);
+  pause_nodes({kB}, 300ms);
+  run_for(250ms);
+  EXPECT_FALSE(is_live(kB));
+}
+
+TEST_P(SlowMachineScenarioTest, StarvedHostThatAlsoPausesStaysOutUntilItRecovers) {
+  start_cluster();
+  const auto starve_node = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 2ms) {
+      get_simulation().pause_process(kB, 1ms, PauseKind::kDescheduled);
+      run_for(2ms);
+    }
+  };
+  starve_node(3s);
+  for (int count = 0; count < 6; ++count) {
+    starve_node(3s);
+    EXPECT_EQ(is_live(kB), count < 2) << count;
+    get_simulation().pause_process(kB, 300ms, PauseKind::kDescheduled);
+    run_for(300ms);
+  }
+  EXPECT_EQ(get_counter("node_suspensions_total"), 2);
+  wait_until(
+      "the return", [&] { return is_live(kB); }, 25s);
+}
+
+class SaturatedGroupScenarioTest : public SlowMachineScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Replicas, SaturatedGroupScenarioTest, testing::Values(3),
+                         testing::PrintToStringParamName());
+
+TEST_P(SaturatedGroupScenarioTest, ReplicasAreNotSuspendedInTurn) {
+  start_cluster();
+  crash_nodes({peers_.back()});
+  run_for(500ms);
+  pause_nodes({kB}, 300ms);
+  get_network().block_direction(kA, kB);
+  // A node that has all primaries of its group is late by its own work.
+  const auto saturate_last_replica = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 25ms) {
+      if (const std::vector<Member>& live = get_view().groups[0].live; live.size() == 1) {
+        get_simulation().pause_thread(get_worker_endpoint(live.front().node, 0), 22ms,
+                                      PauseKind::kComputing);
+      }
+      run_for(25ms);
+    }
+  };
+  saturate_last_replica(6s);
+  get_network().heal_partitions();
+  const std::int64_t suspension_count = get_counter("node_suspensions_total");
+  saturate_last_replica(15s);
+  EXPECT_EQ(get_counter("node_suspensions_total"), suspension_count);
+  EXPECT_EQ(get_view().groups[0].live.size(), 2);
+}
+
 }  // namespace
 }  // namespace tessdb::sim
