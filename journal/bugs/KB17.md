@@ -8,6 +8,7 @@
 - **Cost:** a script that has the call must drop it.
 - **Twin, fixed:** after `set_config`, the rest of the statement kept its time zone. Evaluators now notice the change, and a statement
   that can reach `set_config` is planned without the assumption of UTC.
-- **Open:** a write that waits for a lease (at most 1 s) or a large statement ignores `lock_timeout`. Not tried. A gateway cannot abandon a
-  commit, so it needs a flag in the protocol. Polling with `kExclusiveIfFree` would serialize the writers of a hot row.
+- **Open:** a write that waits for a lease (at most 1 s) or a large statement ignores `lock_timeout`. No fix has been tried. The best one is a
+  flag in the request, with which coordinators and participants refuse instead of waiting. A gateway alone could abort a slow commit by
+  querying its outcome, but that waits for durability, and its only probe for a lock (`kExclusiveIfFree`) takes a lease itself.
 - **Tests:** `test_time_zone_applies_to_the_rest_of_the_calling_statement`, `test_notifications_are_refused`, `test_stored_function_with_a_notification_keeps_running`, `kb17_*.py`.

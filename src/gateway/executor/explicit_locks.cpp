@@ -92,7 +92,7 @@ void SqlTransaction::confirm_row_locks(std::vector<LockedRow> rows) {
   std::set<ConflictKey> keys;
   // The query has leased none of these rows, because they are many or were locked before.
   std::vector<Step> missing_reads;
-  for (auto& [table, primary_key] : rows) {
+  for (auto& [table, primary_key] : std::exchange(rows, {})) {
     Step read = factory.make_version_read(table, std::move(primary_key));
     const ConflictKey key = compute_lock_key(read);
     const bool is_leased = unconfirmed_lock_checks_.contains(key);
