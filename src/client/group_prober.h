@@ -12,7 +12,7 @@ class GroupProber {
  public:
   explicit GroupProber(Client& client) : client_(client) {}
 
-  // Probes the live nodes of `group`, modulo the number of groups, ahead of the calls that follow.
+  // Probes the live nodes of `group`, modulo the number of groups, in the next poll.
   // `callback` receives each node that answers.
   void probe_group(GroupId group, std::function<void(NodeId)> callback);
 

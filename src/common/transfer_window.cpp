@@ -9,7 +9,6 @@ namespace {
 // The relative growth in one period. It starts at the minimum after a queue, and has quadrupled
 // after kGrowthPeriodCount periods, at about which the window reaches its earlier size.
 constexpr double kMinWindowGrowth = 0.005;
-constexpr double kMaxWindowGrowth = 0.2;
 constexpr double kGrowthPeriodCount = 32;
 // A queue leaves this share of the window that just fits the tolerance.
 constexpr double kDrainFactor = 0.7;
@@ -33,35 +32,41 @@ void TransferWindow::record_answer(const Answer& answer, TimePoint now) {
   const Duration delay = now - answer.send_time;
   base_delay_ = answer.base_delay;
   update_tolerance(delay, now);
-  const bool is_late = delay > get_period();
+  const bool is_late = delay > get_max_delay();
   const bool had_queue = queue_detector_.has_queue();
   const bool is_new_round = queue_detector_.record_answer(is_late, answer.send_time, now);
   if (!is_late) {
-    grow_window(answer);
+    grow_window(answer, delay);
   } else if (is_new_round && queue_detector_.has_queue()) {
     shrink_window(delay, had_queue);
   }
 }
 
-void TransferWindow::grow_window(const Answer& answer) {
+void TransferWindow::grow_window(const Answer& answer, Duration delay) {
   // An unused window would allow a burst.
   if (!is_rate_limiting_ && 2 * answer.sent_bytes < get_size()) {
     return;
   }
-  const double period_count = std::min(static_cast<double>(answer.acked_bytes) / size_, 1.0);
+  const double period_count =
+      std::min(static_cast<double>(answer.acked_bytes) / size_, options_.max_windows_per_message);
+  // Twice the queue would be tolerated too.
+  if (2 * std::max(delay, get_period()) < get_max_delay()) {
+    size_ *= 1 + period_count;
+    return;
+  }
   if (size_ < slow_start_end_size_) {
-    size_ = std::min(size_ * (1 + kMaxWindowGrowth * period_count), slow_start_end_size_);
+    size_ = std::min(size_ * (1 + options_.max_growth * period_count), slow_start_end_size_);
     return;
   }
   growth_period_count_ += period_count;
   const double age = 1 + growth_period_count_ / kGrowthPeriodCount;
   // The constant term makes the windows of several senders on one link converge.
-  size_ += period_count * std::min(kMinWindowGrowth * age * age, kMaxWindowGrowth) *
+  size_ += period_count * std::min(kMinWindowGrowth * age * age, options_.max_growth) *
            (size_ + static_cast<double>(options_.min_bytes));
 }
 
 void TransferWindow::shrink_window(Duration delay, bool had_queue) {
-  size_ = std::max(size_ * std::max(kDrainFactor * get_period() / delay, kMinWindowFactor),
+  size_ = std::max(size_ * std::max(kDrainFactor * get_max_delay() / delay, kMinWindowFactor),
                    static_cast<double>(options_.min_bytes));
   growth_period_count_ = 0;
   // If this does not end the queue, other traffic has caused it, and may end soon.
@@ -74,7 +79,7 @@ void TransferWindow::update_tolerance(Duration delay, TimePoint now) {
   const Duration elapsed =
       std::min(now - std::exchange(last_answer_time_, now), kToleranceInterval / 10);
   observed_time_ += elapsed;
-  if (queue_detector_.has_queue() && get_size() <= options_.min_bytes && delay > get_period()) {
+  if (queue_detector_.has_queue() && get_size() <= options_.min_bytes && delay > get_max_delay()) {
     blocked_time_ += elapsed;
     min_blocked_delay_ = std::min(min_blocked_delay_, delay);
   }

@@ -22,6 +22,8 @@ class TransferWindow {
     std::uint64_t initial_bytes = 0;
     Duration min_tolerance{};
     Duration max_tolerance{};
+    double max_growth = 0.2;  // Relative, in one period.
+    double max_windows_per_message = 1;
   };
 
   struct Answer {
@@ -33,17 +35,21 @@ class TransferWindow {
 
   explicit TransferWindow(const Options& options) : options_(options) {}
 
+  // Sets a delay of a known other cause, which is tolerated in addition. It slows no pacing.
+  void set_extra_tolerance(Duration tolerance) { extra_tolerance_ = tolerance; }
   // Advances get_send_time.
   void record_message(std::uint64_t byte_count, TimePoint now);
   void record_answer(const Answer& answer, TimePoint now);
 
   [[nodiscard]] std::uint64_t get_size() const { return static_cast<std::uint64_t>(size_); }
+  [[nodiscard]] bool is_last_answer_late() const { return queue_detector_.is_last_answer_late(); }
   // Returns the earliest time of the next message.
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
 
  private:
   [[nodiscard]] Duration get_period() const { return base_delay_ + tolerance_; }
-  void grow_window(const Answer& answer);
+  [[nodiscard]] Duration get_max_delay() const { return get_period() + extra_tolerance_; }
+  void grow_window(const Answer& answer, Duration delay);
   void shrink_window(Duration delay, bool had_queue);
   void update_tolerance(Duration delay, TimePoint now);
 
@@ -57,6 +63,7 @@ class TransferWindow {
   QueueDetector queue_detector_;
   Duration base_delay_{};
   Duration tolerance_ = options_.min_tolerance;
+  Duration extra_tolerance_{};
   TimePoint tolerance_end_time_;
   TimePoint last_answer_time_;
   // The time of the current interval, and the part of it with a queue at the smallest window.

@@ -28,9 +28,6 @@ constexpr std::size_t kQueuesPerWindowWithoutKeys = 8;
 constexpr Duration kRefusalTimeout = 120s;
 constexpr Duration kRetryDelay = 20ms;
 
-// Returns the time of a clock that stops while this thread computes, and so reads no answer.
-TimePoint read_wait_clock() { return std::chrono::steady_clock::now() - get_thread_cpu_time(); }
-
 bool is_caused_by_a_row(ErrorCode code) {
   using enum ErrorCode;
   constexpr std::array kCodes{kConditionFailed, kDuplicateKey,   kNullViolation, kCheckViolation,
@@ -100,7 +97,7 @@ BulkLoader::BulkLoader(Client& client, TableSchema table, std::vector<std::strin
     for (std::size_t index = 0; index < queues_.size(); ++index) {
       queues_[index].group = {static_cast<std::uint16_t>(index / kQueuesPerWindowWithoutKeys)};
     }
-  } else if (!table_.is_reference && !table_.unique_keys.empty()) {
+  } else if (!table_.is_reference) {
     probe_.emplace(make_probe_program(table_));
   }
 }
@@ -259,17 +256,14 @@ void BulkLoader::send_ready_batches() {
 }
 
 bool BulkLoader::try_add_to_window(Queue& queue, LoadWindow& window) {
-  const LinkWindow& links = (*link_windows_)[queue.group];
-  const TimePoint now = read_wait_clock();
+  const LinkWindow& links = link_windows_->try_emplace(queue.group, loader_count_).first->second;
+  const TimePoint now = std::chrono::steady_clock::now();
   if (now < links.get_send_time()) {
     link_ready_time_ = std::min(link_ready_time_, links.get_send_time());
     return false;
   }
-  // Each loader has only its share of a link's rate, but a batch crosses the link at the whole
-  // rate.
-  const std::size_t max_batch_size =
-      std::clamp(links.get_max_batch_size(now) * loader_count_, LoadWindow::kMinBatchSize,
-                 window.get_max_batch_size());
+  const std::size_t max_batch_size = std::clamp(
+      links.get_max_batch_size(), LoadWindow::kMinBatchSize, window.get_max_batch_size());
   std::deque<RowList>& batches = queue.sealed_batches;
   // The batches of an import's head identify its run, so they must not depend on timing.
   const bool may_split = log_ == nullptr || log_->has_head();
@@ -298,7 +292,7 @@ void BulkLoader::send_first_batch(Queue& queue, LoadWindow& window) {
   const PreparedTransaction& transaction =
       prepare_transaction(batch.size(), has_shifts, log_ != nullptr, values_);
   const std::size_t size = batch.get_bytes().size();
-  probe_links(queue.group, size);
+  link_windows_->at(queue.group).record_batch(size, std::chrono::steady_clock::now());
   const bool has_probe = probe_.has_value();
   if (has_probe) {
     send_probe(window, size);
@@ -317,12 +311,19 @@ void BulkLoader::send_first_batch(Queue& queue, LoadWindow& window) {
       });
 }
 
-void BulkLoader::probe_links(GroupId group, std::size_t batch_size) {
-  const LinkWindow::Probe probe =
-      (*link_windows_)[group].record_batch(batch_size, read_wait_clock());
-  GroupProber(client_).probe_group(group, [windows = link_windows_, group, probe](NodeId node) {
-    (*windows)[group].record_answer(node, probe, read_wait_clock());
-  });
+void BulkLoader::probe_links() {
+  client_.flush();
+  const TimePoint now = std::chrono::steady_clock::now();
+  for (auto& [group, links] : *link_windows_) {
+    if (const std::optional<LinkWindow::Probe> probe = links.start_probe(now)) {
+      GroupProber(client_).probe_group(
+          group, [windows = link_windows_, &links = links, probe = *probe,
+                  cpu_time = get_thread_cpu_time()](NodeId node) {
+            links.record_answer(node, probe, get_thread_cpu_time() - cpu_time,
+                                std::chrono::steady_clock::now());
+          });
+    }
+  }
 }
 
 // A batch with a unique key commits in all partitions, so it takes as long as the slowest host. A
@@ -452,9 +453,15 @@ void BulkLoader::poll_client(Duration max_wait) {
   }
   link_ready_time_ = kNever;
   send_ready_batches();
-  client_.poll(link_ready_time_ == kNever
-                   ? max_wait
-                   : std::clamp(link_ready_time_ - read_wait_clock(), 0ns, max_wait));
+  probe_links();
+  client_.poll(
+      link_ready_time_ == kNever
+          ? max_wait
+          : std::clamp(link_ready_time_ - std::chrono::steady_clock::now(), 0ns, max_wait));
+  const TimePoint now = std::chrono::steady_clock::now();
+  for (auto& [group, links] : *link_windows_) {
+    links.detect_silent_nodes(now);
+  }
 }
 
 ZoneConditions& BulkLoader::get_zone_conditions() {

@@ -112,7 +112,8 @@ class BulkLoader {
   bool try_add_to_window(Queue& queue, LoadWindow& window);
   // Measures the latency for a batch whose values are in `values_`.
   void send_probe(LoadWindow& window, std::size_t batch_size);
-  void probe_links(GroupId group, std::size_t batch_size);
+  // Sends the submitted batches, and a probe after them.
+  void probe_links();
   void send_first_batch(Queue& queue, LoadWindow& window);
   [[nodiscard]] bool is_retryable(ErrorCode code) const;
   void handle_result(Queue& queue, const TransactionResult& result);

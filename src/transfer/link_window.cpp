@@ -2,63 +2,114 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "transfer/load_window.h"
 
 namespace tessdb::transfer {
 namespace {
 
-// A batch adds to the queue that its probe has found. Both stay below min_suspicion_timeout.
-constexpr TransferWindow::Options kLinkWindowOptions{.min_bytes = LoadWindow::kMinBatchSize / 4,
-                                                     .initial_bytes = LoadWindow::kMinBatchSize,
-                                                     .min_tolerance = 4ms,
-                                                     .max_tolerance = 1s};
+// Twice the tolerance stays below min_suspicion_timeout, and fits into a short queue.
+constexpr Duration kLinkTolerance = 6ms;
+// The windows of all loaders together at 20 MB/s. On faster links, the latency of heartbeats says
+// more about the load of the hosts than about a queue.
+constexpr std::uint64_t kFastLinkWindowSize = 128 * kKiB;
+// A queue grows gradually, so answers that stop without a late one before indicate a pause. The
+// link then has room for further batches.
+constexpr std::uint64_t kMaxWindowCount = 4;
 // It outlasts one retransmission.
 constexpr Duration kProbeTimeout = 300ms;
 
 }  // namespace
 
-LinkWindow::Probe LinkWindow::record_batch(std::size_t batch_size, TimePoint now) {
-  first_answer_deadline_ = std::min(first_answer_deadline_, now + kProbeTimeout);
+TransferWindow::Options LinkWindow::get_options() const {
+  const std::uint64_t initial_size = std::max(LoadWindow::kMinBatchSize / loader_count_, 2 * kKiB);
+  return {.min_bytes = std::max(initial_size / 8, kKiB),
+          .initial_bytes = initial_size,
+          .min_tolerance = kLinkTolerance,
+          .max_tolerance = kLinkTolerance,
+          .max_growth = 0.08,
+          .max_windows_per_message = static_cast<double>(loader_count_)};
+}
+
+// The queues of a slow link all start at about the same rate.
+void LinkWindow::update_exemption(Link& link, std::uint64_t previous_size) const {
+  const std::uint64_t size = link.window.get_size();
+  if (size < previous_size && !std::exchange(link.is_shrinking, true) && ++link.queue_count > 1) {
+    link.max_queue_size = std::max(link.max_queue_size, previous_size);
+    link.is_exempt |= 2 * previous_size < link.max_queue_size;
+  }
+  link.is_shrinking &= link.window.is_last_answer_late();
+  link.is_exempt |= size * loader_count_ >= kFastLinkWindowSize || size <= get_options().min_bytes;
+}
+
+void LinkWindow::record_batch(std::size_t batch_size, TimePoint now) {
+  total_size_ += batch_size;
   for (auto& [node, link] : links_) {
-    link.deadline = std::min(link.deadline, now + kProbeTimeout);
-    if (now < link.deadline) {
+    if (link.is_limiting()) {
       link.window.record_message(batch_size, now);
     }
   }
-  total_size_ += batch_size;
-  return {now, batch_size, total_size_};
 }
 
-void LinkWindow::record_answer(NodeId node, const Probe& probe, TimePoint now) {
-  Link& link = links_.try_emplace(node, Link{TransferWindow(kLinkWindowOptions)}).first->second;
+std::optional<LinkWindow::Probe> LinkWindow::start_probe(TimePoint now) {
+  const auto is_exempt = [](const auto& entry) { return entry.second.is_exempt; };
+  if (probed_size_ == total_size_ || (!links_.empty() && std::ranges::all_of(links_, is_exempt))) {
+    return std::nullopt;
+  }
+  first_answer_deadline_ = std::min(first_answer_deadline_, now + kProbeTimeout);
+  for (auto& [node, link] : links_) {
+    link.deadline = std::min(link.deadline, now + kProbeTimeout);
+  }
+  return Probe{now, total_size_ - std::exchange(probed_size_, total_size_), total_size_};
+}
+
+void LinkWindow::record_answer(NodeId node, const Probe& probe, Duration busy_time, TimePoint now) {
+  awaits_first_answer_ = false;
+  Link& link = links_.try_emplace(node, Link{TransferWindow(get_options())}).first->second;
   link.base_delay = std::min(link.base_delay, now - probe.send_time);
-  link.window.record_answer({.send_time = probe.send_time,
-                             .base_delay = link.base_delay,
-                             .acked_bytes = probe.batch_size,
-                             .sent_bytes = total_size_ - probe.total_size + probe.batch_size},
-                            now);
+  if (busy_time < kLinkTolerance / 2 && !link.is_exempt) {
+    const std::uint64_t previous_size = link.window.get_size();
+    link.window.record_answer({.send_time = probe.send_time,
+                               .base_delay = link.base_delay,
+                               .acked_bytes = probe.new_size,
+                               .sent_bytes = total_size_ - probe.total_size + probe.new_size},
+                              now);
+    update_exemption(link, previous_size);
+  }
   link.answered_size = probe.total_size;
-  link.deadline = probe.total_size < total_size_ ? now + kProbeTimeout : kNever;
+  link.deadline = probe.total_size < probed_size_ ? now + kProbeTimeout : kNever;
+  link.is_silent = false;
+}
+
+void LinkWindow::detect_silent_nodes(TimePoint now) {
+  awaits_first_answer_ &= now < first_answer_deadline_;
+  for (auto& [node, link] : links_) {
+    link.is_silent = now >= link.deadline;
+  }
 }
 
 TimePoint LinkWindow::get_send_time() const {
-  TimePoint time = links_.empty() && total_size_ > 0 ? first_answer_deadline_ : TimePoint::min();
+  TimePoint time = awaits_first_answer_ && total_size_ > 0 ? kNever : TimePoint::min();
   for (const auto& [node, link] : links_) {
-    const bool is_full = total_size_ - link.answered_size >= link.window.get_size();
-    time = std::max(time, is_full ? link.deadline : link.window.get_send_time());
+    const std::uint64_t window_count = link.window.is_last_answer_late() ? 1 : kMaxWindowCount;
+    const bool is_full = total_size_ - link.answered_size >= window_count * link.window.get_size();
+    if (link.is_limiting()) {
+      time = std::max(time, is_full ? kNever : link.window.get_send_time());
+    }
   }
   return time;
 }
 
-std::size_t LinkWindow::get_max_batch_size(TimePoint now) const {
-  std::size_t size = links_.empty() && now < first_answer_deadline_
-                         ? kLinkWindowOptions.initial_bytes
-                         : std::numeric_limits<std::uint32_t>::max();
+// A probe then validates the size even if the loader sends less than the rate allows. Each loader
+// has only its share of a link's rate, but a batch crosses the link at the whole rate.
+std::size_t LinkWindow::get_max_batch_size() const {
+  std::size_t size = awaits_first_answer_ ? get_options().initial_bytes
+                                          : std::numeric_limits<std::uint32_t>::max();
   for (const auto& [node, link] : links_) {
-    size = now < link.deadline ? std::min(size, link.window.get_size()) : size;
+    size = link.is_limiting() ? std::min(size, link.window.get_size()) : size;
   }
-  return size;
+  return size * loader_count_;
 }
 
 }  // namespace tessdb::transfer

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "common/transfer_window.h"
 #include "tessdb/ids.h"
@@ -10,23 +11,35 @@ namespace tessdb::transfer {
 // Paces the batches of one BulkLoader for one group by the queues of its nodes' links. Heartbeats
 // wait in those queues or are dropped there, and the cluster then suspends the node. The latency of
 // a batch cannot show so short a queue, because it includes the wait for the workers. So a probe of
-// each node's control thread precedes each batch, which counts as in flight until the answer.
-// A node that does not answer sets no limit. Not thread-safe.
+// each node's control thread follows each batch, which counts as in flight until the answer.
+//
+// Only slow links are paced. A node sets no limit once its link has proved fast, or its delays have
+// proved independent of the rate, as on a host that lacks CPU time. Nor does it while it is silent.
+// Not thread-safe.
 class LinkWindow {
  public:
   struct Probe {
     TimePoint send_time;
-    std::uint64_t batch_size = 0;
-    std::uint64_t total_size = 0;  // Of all batches up to this one.
+    std::uint64_t new_size = 0;    // Of the batches since the previous probe.
+    std::uint64_t total_size = 0;  // Of all batches before it.
   };
 
-  Probe record_batch(std::size_t batch_size, TimePoint now);
-  void record_answer(NodeId node, const Probe& probe, TimePoint now);
+  // `loader_count` processes load the same table. Precondition: it is positive.
+  explicit LinkWindow(std::size_t loader_count) : loader_count_(loader_count) {}
 
-  // Returns the earliest time of the next batch, unless an answer arrives before.
+  void record_batch(std::size_t batch_size, TimePoint now);
+  // Returns the probe for the batches since the last one, if there are any.
+  std::optional<Probe> start_probe(TimePoint now);
+  // `busy_time` is the part of the delay in which the loader may have left the answer unread.
+  void record_answer(NodeId node, const Probe& probe, Duration busy_time, TimePoint now);
+
+  // Call it when all answers that have arrived are recorded.
+  void detect_silent_nodes(TimePoint now);
+
+  // Returns the earliest time of the next batch, or kNever if that must wait for an answer.
   [[nodiscard]] TimePoint get_send_time() const;
   // Returns the size of a batch that causes no queue.
-  [[nodiscard]] std::size_t get_max_batch_size(TimePoint now) const;
+  [[nodiscard]] std::size_t get_max_batch_size() const;
 
  private:
   struct Link {
@@ -34,11 +47,25 @@ class LinkWindow {
     Duration base_delay = Duration::max();
     std::uint64_t answered_size = 0;  // The `total_size` of the last answered probe.
     TimePoint deadline = kNever;      // Without an answer until then, the node counts as silent.
+    bool is_silent = false;
+    bool is_exempt = false;
+    // Each queue shrinks the window once or several times in a row.
+    bool is_shrinking = false;
+    std::uint32_t queue_count = 0;
+    std::uint64_t max_queue_size = 0;  // Of the window at the start of a queue, except the first.
+
+    [[nodiscard]] bool is_limiting() const { return !is_silent && !is_exempt; }
   };
 
+  [[nodiscard]] TransferWindow::Options get_options() const;
+  void update_exemption(Link& link, std::uint64_t previous_size) const;
+
+  std::size_t loader_count_;
   std::map<NodeId, Link> links_;
   std::uint64_t total_size_ = 0;
+  std::uint64_t probed_size_ = 0;
   TimePoint first_answer_deadline_ = kNever;
+  bool awaits_first_answer_ = true;
 };
 
 }  // namespace tessdb::transfer
