@@ -22,7 +22,7 @@ and it then grows by 0.5% in each period, and faster with time.
 |---|---|---|---|
 | `LearnerLink`: copies and backlogs | Worker and learner | The stream's acknowledgements | 3 × `copy_latency_budget` |
 | `PieceScheduler` (the window only) | Worker | Receipts | 0.5 to 8 × `copy_latency_budget` |
-| `LinkWindow`: bulk loads | Loader and node | A request to the control thread before each batch | 4 ms |
+| `LinkWindow`: bulk loads | Loader and node | A request to the control thread after each batch | 6 ms |
 
 A learner may also have the uncommitted records in flight. So it keeps pace with the commits at any window, and `CatchUpThrottle` still sees a link that the log alone saturates.
 `CopyPacer` stays, because only the latency of commits shows a copy's cost in CPU time.
@@ -56,14 +56,42 @@ The model, with links of 100 MB/s unless noted. A cell is the share of the link'
 
 The fastest growth then fell to 20%, because the first second of an import still got one node suspended.
 
+### Three mistakes of the first version
+
+**It yielded to the queue that a starved source causes itself.** A rack returned after 30 s over links of 200 Mbit/s, while its peer lost 72% of its CPU time in bursts of 20 to 200 ms. The catch-up took 28 s, against
+1.6 s in 0.5.0. The replies that accumulate in each pause fill the link for most of the next running period, so the window stayed near its minimum, although the link idled in every pause. Nothing in the delays
+distinguishes that from a busy link, but the source knows its own pauses. `PauseMeter` now adds 60 ms times their share to the tolerance, and a return after 20 s takes 2.4 s. On such a source, the queue can be as
+long as a pause.
+
+**The loader overshot in its first 0.3 s.** The links of OVL3 dropped 20 to 200 packets, and in half of the runs a node was suspended once.
+
+| Each includes the previous | Runs without a suspension; packets dropped |
+|---|---|
+| A probe before each batch, timed with a clock that stops while the loader computes | 3 of 4; 48 to 212 |
+| The probe after the batch, so that it also validates the size of rare batches | 1 of 3; 110 to 164 |
+| The real clock; a sample is ignored if the loader has computed for half of the tolerance | 2 of 3; 0 to 118 |
+| Batches of a whole window instead of half | 3 of 4; 79 to 152 |
+| **Growth of at most 8% in a period** | 3 of 3; 0 to 20 |
+
+The token bucket of such a link hides the first excess, and each batch crosses it twice: from the loader, and from the peer.
+
+**It slowed loads on 24 real machines.** Eight loaders needed 24 to 64 s for 2.4 million subscribers instead of 13 to 18 s, and some shards were ten times slower than others. Round trips there have a p99 of 10 to 30 ms,
+and a host with 40% steal time answers late at any rate. Only slow links are now paced. A node is exempt for the rest of a table's load once all loaders together may send it 20 MB/s, when its window reaches the minimum, or
+when a queue starts at less than half of the rate of an earlier one. In the model of `link_window_test.cpp`, with up to 80% late periods, that takes 0.2 to 0.8 s in 35 of 40 cases, and at most 3.1 s. So a link between
+20 MB/s and the load's rate is saturated as in 0.5.0. The sample of `LoadWindow` is a read again for all tables.
+
 ## Cost
 
 | Four nodes on four busy cores, alternating runs | 0.5.0 | New |
 |---|---|---|
 | Load of 250,000 `telco` subscribers, s | 2.4, 1.8 | 2.0, 2.3 |
 | Rejoin with an empty disk under 5,000 tx/s, s | 1.9, 2.0, 2.2, 2.0 | 2.1, 2.0, 2.2, 2.2 |
+| Load of 120,000 over 760 Mbit/s, s | 3.7 | 3.6 to 4.1 |
+| The same while one host loses 55% of its CPU time | 4.8, 5.2, 5.1 | 6.2 |
+| Rejoin from that host | 3.9 | 4.2 |
+| Load and rejoin beside 16 busy loops | 4.3 and 1.6 | 4.2 and 1.6 |
 
-A transfer that the link limits gets about 85% of its spare rate, and half in the model with jitter. A delay of another cause holds it at 4 KiB in each round trip for 2 s.
+Each table's load starts with about 0.2 s of small batches. A transfer that the link limits gets about 85% of its spare rate, and half in the model with jitter. A delay of another cause holds it at 4 KiB in each round trip for 2 s.
 
 ## What remains
 

@@ -118,6 +118,16 @@ TEST_F(TransferWindowTest, PausesCostOnlyTheirOwnTime) {
   EXPECT_GT(run_transfer(5s), 0.24);
 }
 
+TEST_F(TransferWindowTest, ExtraToleranceOutlastsTheQueueAfterEachPause) {
+  const auto get_phase = [&] { return now_.time_since_epoch() % 150ms; };
+  is_paused_ = [&] { return get_phase() >= 40ms; };
+  draw_foreign_time_ = [&] { return get_phase() == 0ms ? 30ms : 0ms; };
+  senders_.front().window.set_extra_tolerance(44ms);
+  run_transfer(2s);
+  EXPECT_GT(run_transfer(6s), 0.15);
+  EXPECT_LT(max_queue_delay_, 150ms);
+}
+
 // The median round trip is 2 ms, and the 99th percentile over 20 ms.
 TEST_F(TransferWindowTest, JitterDoesNotCloseTheWindow) {
   draw_round_trip_ = [&] {

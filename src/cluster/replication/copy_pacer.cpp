@@ -104,8 +104,8 @@ void CopyPacer::update_congestion(std::optional<Commit> fastest, TimePoint now) 
   if (fastest) {
     const Duration limit = std::max(
         find_baseline_latency() + kCongestionBudgetCount * latency_budget_, tolerated_latency_);
-    queue_detector_.record_answer(fastest->latency > limit, fastest->end_time - fastest->latency,
-                                  fastest->end_time);
+    queue_detector_.record_answer(fastest->latency > limit + extra_tolerance_,
+                                  fastest->end_time - fastest->latency, fastest->end_time);
   }
   if (!fastest || !queue_detector_.has_queue()) {
     rate *= rate < slow_start_end_bytes_per_second_ && !is_congested() ? kSlowStartFactor

@@ -41,6 +41,8 @@ class CopyPacer {
   // Call it before the Registration of a sender. Unless copies run, the rate then starts far below
   // the minimum, which may exceed what the link has left.
   void begin_slow_start();
+  // Sets a latency that counts as no queue, in addition to the usual one. See PauseMeter.
+  void set_extra_tolerance(Duration tolerance) { extra_tolerance_ = tolerance; }
   void record_commit_latency(Duration latency, TimePoint now);
   [[nodiscard]] bool is_congested() const { return queue_detector_.is_last_answer_late(); }
 
@@ -78,6 +80,7 @@ class CopyPacer {
   QueueDetector queue_detector_;               // Gets the fastest commit of each window.
   std::optional<TimePoint> lowest_rate_time_;  // Since then, the rate is near its lowest value.
   Duration tolerated_latency_{};               // Requests have queued that long at the lowest rate.
+  Duration extra_tolerance_{};
   std::array<std::uint32_t, 2> copy_counts_{};  // Indexed by CopyKind.
 
   TimePoint window_end_time_;

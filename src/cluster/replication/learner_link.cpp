@@ -5,11 +5,17 @@
 
 namespace tessdb {
 
+void LearnerLink::Registry::update_windows(Duration extra_tolerance) {
+  std::erase_if(states_, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [learner, state] : states_) {
+    state.lock()->window.set_extra_tolerance(extra_tolerance);
+  }
+}
+
 LearnerLink::LearnerLink(Registry& registry, Member learner, const ReplicationSettings& settings) {
   constexpr std::uint64_t kInitialWindowBytes = 32 * kKiB;
   constexpr int kToleranceBudgetCount = 3;
-  std::erase_if(registry, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<SharedState>& entry = registry[learner];
+  std::weak_ptr<SharedState>& entry = registry.states_[learner];
   shared_ = entry.lock();
   if (!shared_) {
     const Duration tolerance = kToleranceBudgetCount * settings.copy_latency_budget;

@@ -16,7 +16,17 @@ class LearnerLink {
 
  public:
   // The state of each learner exists as long as one of its links does.
-  using Registry = std::map<Member, std::weak_ptr<SharedState>>;
+  class Registry {
+   public:
+    [[nodiscard]] bool has_learners() const { return !states_.empty(); }
+    // Forgets the learners without a link. See TransferWindow::set_extra_tolerance.
+    void update_windows(Duration extra_tolerance);
+
+   private:
+    friend class LearnerLink;
+
+    std::map<Member, std::weak_ptr<SharedState>> states_;
+  };
 
   static constexpr std::uint64_t kMinMessageBytes = 4 * kKiB;
 

@@ -580,6 +580,9 @@ TimePoint ReplicationService::poll(TimePoint now) {
         });
   }
   TimePoint deadline = poll_replicas(now);
+  if (context_.learner_links.has_learners()) [[unlikely]] {
+    deadline = std::min(deadline, update_transfer_tolerance(now));
+  }
   deadline = std::min({deadline, marker_deadline, context_.write_guard.poll(now)});
   if (was_steady && is_steady_ && witnesses_.empty() && !sent_report_.has_bad_witness_disk &&
       !context_.piece_scheduler.is_active()) [[likely]] {
@@ -592,6 +595,16 @@ TimePoint ReplicationService::poll(TimePoint now) {
   send_report(now);
   send_witnessed_epoch();
   return std::min(deadline, bad_disk_expiry_time_);
+}
+
+TimePoint ReplicationService::update_transfer_tolerance(TimePoint now) {
+  const TimePoint deadline = pause_meter_.poll(now);
+  context_.learner_links.update_windows(pause_meter_.get_tolerance());
+  if (!context_.learner_links.has_learners()) {
+    pause_meter_.stop_measuring();
+  }
+  context_.copy_pacer.set_extra_tolerance(pause_meter_.get_tolerance());
+  return deadline;
 }
 
 TimePoint ReplicationService::poll_replicas(TimePoint now) {

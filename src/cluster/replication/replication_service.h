@@ -8,6 +8,7 @@
 #include "cluster/replication/idle_marker.h"
 #include "cluster/replication/mirror_throttle.h"
 #include "cluster/replication/partition_replica.h"
+#include "cluster/replication/pause_meter.h"
 #include "cluster/replication/witness.h"
 
 namespace tessdb {
@@ -73,6 +74,7 @@ class ReplicationService final : public Actor {
   [[nodiscard]] bool can_seal_group(GroupId group) const;
   void end_steady_state();
   // Polls the replicas that need it.
+  TimePoint update_transfer_tolerance(TimePoint now);
   TimePoint poll_replicas(TimePoint now);
   void install_view(View view, TimePoint now);
   void advance_commits(TimePoint now);
@@ -123,7 +125,8 @@ class ReplicationService final : public Actor {
   PrimaryObserver* observer_ = nullptr;
   std::vector<std::unique_ptr<PartitionReplica>> replicas_;
   std::vector<PartitionId>
-      partitions_;          // Of `replicas_`, whose memory an idle one leaves untouched.
+      partitions_;  // Of `replicas_`, whose memory an idle one leaves untouched.
+  PauseMeter pause_meter_;
   bool is_steady_ = false;  // All replicas are.
   std::vector<PartitionReplica*> replica_by_partition_;
   std::map<PartitionId, Witness> witnesses_;
