@@ -62,6 +62,9 @@ class TestState final : public ReplicatedState {
       encode(output, *next_++);
       return true;
     }
+    [[nodiscard]] std::unique_ptr<SnapshotCursor> clone() const override {
+      return std::make_unique<Cursor>(*this);
+    }
 
    private:
     const Rows& rows_;

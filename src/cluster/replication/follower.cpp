@@ -26,6 +26,7 @@ void Follower::open_stream() {
   request_term_ = context_.view.get_group(header_.partition).term;
   needs_ack_ = false;
   copy_.reset();
+  log_.discard_pending_pieces();
   retransmit_time_ = TimePoint::min();
 }
 
@@ -94,6 +95,13 @@ void Follower::handle_message(Member sender, const Message& message, TimePoint n
                                 [&](const StreamProbe& probe) { handle_probe(probe, now); });
 }
 
+void Follower::start_receiving_pieces() {
+  copied_bytes_ = log_.get_copy_progress().byte_count;
+  copy_total_bytes_ = log_.get_copy_progress().total_bytes;
+  copy_.emplace(context_.copy_pacer,
+                context_.get_copy_kind(header_.partition, context_.actor.self.node));
+}
+
 void Follower::handle_start(const StreamStart& start) {
   initial_tail_ = start.tail;
   if (start.copy_bytes) {
@@ -101,11 +109,15 @@ void Follower::handle_start(const StreamStart& start) {
                  *start.copy_bytes, primary_.node);
     context_.count_event("replication_copies_total",
                          "Partition copies that this node started to receive");
-    copied_bytes_ = 0;
-    copy_total_bytes_ = *start.copy_bytes;
-    copy_.emplace(context_.copy_pacer,
-                  context_.get_copy_kind(header_.partition, context_.actor.self.node));
-    log_.start_copy(context_.view, start.start);
+    log_.start_copy(context_.view, start.start, {header_.stream, *start.copy_bytes, primary_});
+    start_receiving_pieces();
+  } else if (has_partial_copy()) {
+    spdlog::info("partition {}: resuming the copy from node {} after {} bytes", header_.partition,
+                 primary_.node, log_.get_copy_progress().byte_count);
+    context_.count_event("replication_resumed_copies_total",
+                         "Partition copies that this node continued in a new stream");
+    log_.truncate_after(start.start.lsn);
+    start_receiving_pieces();
   } else if (!log_.has_tail() && log_.can_follow_during_restore()) {
     context_.count_event("replication_deferred_restores_total",
                          "Partitions that this node followed before it had restored them");
@@ -169,20 +181,45 @@ TimePoint Follower::poll_deferred_commit(TimePoint now) {
   return kNever;
 }
 
+// Another primary would start the copy again, and the move cannot end before that return anyway.
+bool Follower::awaits_copy_source(TimePoint now) const {
+  const View& view = context_.view;
+  const Member source = log_.get_copy_progress().source;
+  return context_.is_incoming(header_.partition) && source != primary_ &&
+         view.topology.get_preferred_primary(header_.partition) == source.node &&
+         contains_member(view.get_group(header_.partition).get_replicas(), source) &&
+         now - first_request_time_ < context_.actor.config.membership.max_readmission_delay;
+}
+
+void Follower::send_stream_request(TimePoint now) {
+  first_request_time_ = std::min(first_request_time_, now);
+  StreamRequest request{header_.partition, header_.stream,
+                        context_.view.get_group(header_.partition).term};
+  if (has_partial_copy() && context_.view.active_version >= kVersion6) {
+    if (awaits_copy_source(now)) {
+      return;
+    }
+    const ReplicaLog::CopyProgress& progress = log_.get_copy_progress();
+    context_.send_unless_backlogged(
+        primary_.node,
+        CopyResumeRequest{request, log_.summarize(), progress.id, progress.piece_count});
+    return;
+  }
+  if (log_.has_tail()) {
+    request.log = log_.summarize();
+    request.accepts_copy = accepts_copy_;
+  } else if (log_.can_follow_during_restore()) {
+    request.is_at_restart_epoch = true;
+    request.accepts_copy = false;
+  }
+  context_.send_unless_backlogged(primary_.node, request);
+}
+
 TimePoint Follower::poll(TimePoint now) {
   if (now >= retransmit_time_) {
     retransmit_time_ = now + context_.settings.retransmit_interval;
     if (header_.sequence == 0) {
-      StreamRequest request{header_.partition, header_.stream,
-                            context_.view.get_group(header_.partition).term};
-      if (log_.has_tail()) {
-        request.log = log_.summarize();
-        request.accepts_copy = accepts_copy_;
-      } else if (log_.can_follow_during_restore()) {
-        request.is_at_restart_epoch = true;
-        request.accepts_copy = false;
-      }
-      context_.send_unless_backlogged(primary_.node, request);
+      send_stream_request(now);
     } else {
       needs_ack_ = true;  // A primary that has dropped the stream answers with a gap.
     }

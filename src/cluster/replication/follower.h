@@ -53,6 +53,14 @@ class Follower {
   // Returns true if `header` names the message that follows the received ones by `distance`. Opens
   // a new stream if it reveals a gap.
   bool accept_header(const StreamHeader& header, std::uint64_t distance, TimePoint now);
+  [[nodiscard]] bool has_partial_copy() const {
+    return log_.get_content() == ReplicaLog::Content::kCopying &&
+           log_.get_copy_progress().piece_count > 0;
+  }
+  // Returns true while the source of a move's partial copy is likely to become primary again.
+  [[nodiscard]] bool awaits_copy_source(TimePoint now) const;
+  void send_stream_request(TimePoint now);
+  void start_receiving_pieces();
   void handle_start(const StreamStart& start);
   void handle_commit_lsn(Lsn commit_lsn);
   void apply_deferred_commit();
@@ -77,6 +85,7 @@ class Follower {
   TimePoint next_commit_time_;
   TimePoint start_deadline_ = TimePoint::min();
   TimePoint retransmit_time_;
+  TimePoint first_request_time_ = kNever;
   std::optional<CopyPacer::Registration> copy_;  // Set while the stream delivers a copy.
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t copy_total_bytes_ = 0;

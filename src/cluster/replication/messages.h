@@ -36,6 +36,16 @@ struct StreamRequest {
   bool is_at_restart_epoch = false;
 };
 
+// Replaces the StreamRequest of a follower with a partial copy, from version 6 on. A primary that
+// can continue that copy starts the stream within `log`, without `copy_bytes`.
+struct CopyResumeRequest {
+  static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 11);
+  StreamRequest request;  // Applies otherwise.
+  LogSummary log;
+  StreamId first_stream = 0;      // Of the copy.
+  std::uint64_t piece_count = 0;  // The installed ones.
+};
+
 // The first message of a stream. The follower discards its records after `start`.
 struct StreamStart {
   static constexpr MessageType kType = make_message_type(MessageFamily::kReplication, 1);

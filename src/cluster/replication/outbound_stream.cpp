@@ -13,25 +13,28 @@ constexpr Duration kMinBatchInterval = 250us;
 }  // namespace
 
 OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& log, Member follower,
-                               const StreamRequest& request, Lsn start_lsn, bool is_copy,
-                               TimePoint now)
+                               const StreamRequest& request, Lsn start_lsn,
+                               std::shared_ptr<CopyCursor> cursor, TimePoint now)
     : context_(context),
       log_(log),
       follower_(follower),
       header_{request.partition, request.stream},
+      cursor_(std::move(cursor)),
       sent_{start_lsn},
       backlog_bytes_(count_unsent_bytes()) {
   StreamStart start{
       add_message(0, now), log.get_buffer().get_position(start_lsn), {}, log.get_tail()};
-  if (is_copy) {
-    cursor_ = log.get_state().start_snapshot();
+  if (cursor_) {
     context.copy_pacer.begin_slow_start();
     copy_.emplace(context.copy_pacer, context.get_copy_kind(request.partition, follower.node));
-    start.copy_bytes = log.get_state().estimate_snapshot_bytes();
-    expected_copy_bytes_ = *start.copy_bytes + *start.copy_bytes / 8 + kMiB;
+    const std::uint64_t copy_bytes = log.get_state().estimate_snapshot_bytes();
+    expected_copy_bytes_ = copy_bytes + copy_bytes / 8 + kMiB;
+    if (cursor_->get_id() == request.stream) {
+      start.copy_bytes = copy_bytes;
+    }
   }
   context_.send(follower_.node, start);
-  if (is_copy) {
+  if (start.copy_bytes) {
     // The first piece shows the state at `start_lsn`, so it precedes every record.
     // It is not paced, and all partitions send theirs at once.
     send_piece(std::min(context.settings.copy_piece_bytes, LearnerLink::kMinMessageBytes), now);
@@ -231,11 +234,10 @@ std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) 
   encode(output,
          CopyPiece{{header_.partition, header_.stream, header_.sequence + 1}, sent_commit_lsn_});
   const std::size_t piece_offset = output.size();
-  while (cursor_ && output.size() == piece_offset) {
-    if (!cursor_->read_piece(output, target_bytes)) {
-      cursor_.reset();
-      copy_.reset();
-    }
+  cursor_->release_positions(std::min(acked_.lsn, acked_.commit_lsn));
+  if (!cursor_->read_piece(output, target_bytes, sent_.lsn)) {
+    cursor_.reset();
+    copy_.reset();
   }
   finish_frame(output, frame_offset);
   const std::size_t byte_count = output.size() - piece_offset;

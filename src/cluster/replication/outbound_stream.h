@@ -12,9 +12,11 @@ namespace tessdb {
 // The primary's end of the stream to one follower: flow control, acknowledgements and loss probes.
 class OutboundStream {
  public:
-  // Sends StreamStart. With `is_copy`, `start_lsn` must be the tail of `log`.
+  // Sends StreamStart. With a `cursor`, the stream sends a copy. If it is the first stream of that
+  // copy, `start_lsn` must be the tail of `log`.
   OutboundStream(ReplicationContext& context, const ReplicaLog& log, Member follower,
-                 const StreamRequest& request, Lsn start_lsn, bool is_copy, TimePoint now);
+                 const StreamRequest& request, Lsn start_lsn, std::shared_ptr<CopyCursor> cursor,
+                 TimePoint now);
 
   // Sends the records that the window allows. A required follower also gets an empty batch if
   // `barrier` is new. Any other follower gets the new records and one piece of its backlog, so that
@@ -106,7 +108,7 @@ class OutboundStream {
   Member follower_;
   Buffer relayed_frames_;
   StreamHeader header_;  // Of the last message sent.
-  std::unique_ptr<SnapshotCursor> cursor_;
+  std::shared_ptr<CopyCursor> cursor_;
   std::optional<CopyPacer::Registration> copy_;  // Set together with `cursor_`.
   std::optional<LearnerLink> link_;              // Absent while the follower is required.
   std::uint64_t accepted_bytes_per_second_ = 0;  // Of the last StreamAck.

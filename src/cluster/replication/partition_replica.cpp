@@ -346,6 +346,9 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
     dispatch_message<StreamRequest>(message, [&](const StreamRequest& request) {
       primary_->handle_stream_request(sender, request, now);
     });
+    dispatch_message<CopyResumeRequest>(message, [&](const CopyResumeRequest& resume) {
+      primary_->handle_stream_request(sender, resume.request, now, &resume);
+    });
     return;
   }
   if (follower_) {
@@ -353,7 +356,7 @@ void PartitionReplica::handle_message(Member sender, const Message& message, Tim
     const Lsn commit_lsn = log_.get_commit_lsn();
     follower_->handle_message(sender, message, now);
     if (is_copying() && (was_complete || log_.get_commit_lsn() != commit_lsn)) [[unlikely]] {
-      record_copy_progress(/*is_start=*/was_complete, now);
+      record_copy_progress(sender.node, /*is_start=*/was_complete, now);
     }
     if (follower_->has_stream()) {
       fetcher_.reset();
@@ -497,7 +500,8 @@ bool PartitionReplica::is_at_seal() const {
 }
 
 LogState PartitionReplica::get_log_state() const {
-  if (is_role_deferred_) {
+  // Unless the source returns soon, the replica restores the log that the copy has replaced.
+  if (is_role_deferred_ || (is_copying() && replaced_log_ && get_group().is_offline())) {
     return LogState::kRestoring;
   }
   if (is_copying() && replaced_log_ && replaced_log_->has_working_witness &&
@@ -533,27 +537,42 @@ void PartitionReplica::handle_link_failure(NodeId node, LinkFailure failure, Tim
   if (fetcher_ && failure == LinkFailure::kRefused) {
     fetcher_->record_refusal(node);
   }
-  if (is_copying() && replaced_log_ && get_group().live.size() == 1 &&
-      get_group().live.front().node == node) {
-    replaced_log_->deadline = now;
+  if (replaced_log_ && replaced_log_->source == node && get_group().live.size() <= 1 &&
+      replaced_log_->link_failure != LinkFailure::kRefused) {
+    replaced_log_->link_failure = failure;
   }
 }
 
-void PartitionReplica::record_copy_progress(bool is_start, TimePoint now) {
-  constexpr int kMaxIdleIntervalCount = 20;
+void PartitionReplica::record_copy_progress(NodeId source, bool is_start, TimePoint now) {
   if (is_start) {
     const bool is_extensible = fetcher_ && fetcher_->get_state() != LogState::kUnusable;
     replaced_log_ = {is_extensible, is_extensible && !fetcher_->is_stalled(), now};
   }
   if (replaced_log_) {
-    const DurabilitySettings& durability = context_.actor.config.durability;
-    const Duration min_timeout =
-        kMaxIdleIntervalCount * context_.settings.retransmit_interval + durability.epoch_interval;
-    // The more work a false alarm would waste, the longer a pause of the source may be.
-    const Duration wasted_time = wasted_copy_time_ + (now - replaced_log_->start_time);
-    replaced_log_->deadline =
-        now + min_timeout + std::min(wasted_time / 2, durability.max_durable_lag);
+    replaced_log_->progress_time = now;
+    replaced_log_->source = source;
+    replaced_log_->link_failure.reset();
   }
+}
+
+TimePoint PartitionReplica::get_copy_deadline(const ReplacedLog& replaced) const {
+  constexpr int kMaxIdleIntervalCount = 20;
+  const DurabilitySettings& durability = context_.actor.config.durability;
+  const bool is_offline = get_group().is_offline();
+  if (!is_offline && (!replaced.is_extensible || log_.is_backlogged())) {
+    return kNever;
+  }
+  const bool has_lost_stream = is_offline || replaced.link_failure;
+  if (replaced.link_failure == LinkFailure::kRefused ||
+      (has_lost_stream && context_.view.active_version < kVersion6)) {
+    return replaced.progress_time;
+  }
+  // The more work a false alarm would waste, the longer a pause of the source may be.
+  const Duration wasted_time = wasted_copy_time_ + (replaced.progress_time - replaced.start_time);
+  return replaced.progress_time + std::min(wasted_time / 2, durability.max_durable_lag) +
+         (has_lost_stream ? 0ns
+                          : kMaxIdleIntervalCount * context_.settings.retransmit_interval +
+                                durability.epoch_interval);
 }
 
 // The disk keeps the image that a copy replaces. Without a primary, only that image and the
@@ -563,15 +582,13 @@ TimePoint PartitionReplica::cancel_copy_without_source(TimePoint now) {
   if (!replaced_log_ || is_incoming() || group.list_witness_sets().empty()) {
     return kNever;
   }
-  const TimePoint deadline =
-      replaced_log_->is_extensible && !log_.is_backlogged() ? replaced_log_->deadline : kNever;
-  if (!group.is_offline() && !is_live() && now < deadline) {
+  if (const TimePoint deadline = get_copy_deadline(*replaced_log_); !is_live() && now < deadline) {
     return deadline;
   }
   spdlog::info("partition {}: the copy has lost its source; restoring the earlier state",
                partition_);
   clear_role(now);
-  wasted_copy_time_ += now - replaced_log_->start_time;
+  wasted_copy_time_ += replaced_log_->progress_time - replaced_log_->start_time;
   replaced_log_.reset();
   expected_end_.reset();
   start_restore(RestoreTarget::kEndOfLog);

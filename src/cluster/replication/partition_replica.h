@@ -94,7 +94,10 @@ class PartitionReplica {
     // If not, the copy may need a view that replaces the witnesses, because it waits for commits.
     bool has_working_witness = false;
     TimePoint start_time;
-    TimePoint deadline;  // Without a commit until then, the copy has lost its source.
+    // The next three describe the last commit that the copy has seen, and the time since.
+    TimePoint progress_time;
+    NodeId source;
+    std::optional<LinkFailure> link_failure;  // Set only if `source` has no live peer.
   };
 
   [[nodiscard]] const GroupView& get_group() const { return context_.view.get_group(partition_); }
@@ -146,7 +149,9 @@ class PartitionReplica {
   void handle_fetch_response(Member sender, const FetchResponse& response, TimePoint now);
   void update_fetcher(TimePoint now);
   void stop_fetcher();
-  void record_copy_progress(bool is_start, TimePoint now);
+  void record_copy_progress(NodeId source, bool is_start, TimePoint now);
+  // Returns the time from which the copy counts as having lost its source.
+  [[nodiscard]] TimePoint get_copy_deadline(const ReplacedLog& replaced) const;
   // Returns the time of the next call. Precondition: is_copying().
   TimePoint cancel_copy_without_source(TimePoint now);
   void start_primary(TimePoint now);

@@ -176,7 +176,17 @@ std::optional<Lsn> Primary::find_start_lsn(Member follower, const StreamRequest&
   return can_continue ? *common_lsn : start_lsn;
 }
 
-void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now) {
+std::optional<Lsn> Primary::rewind_copy(NodeId receiver, const CopyResumeRequest& resume) {
+  const std::shared_ptr<CopyCursor>& cursor = log_.get_copy_cursor(receiver);
+  const std::optional<Lsn> common_lsn = log_.get_buffer().find_common_prefix(resume.log);
+  return common_lsn && cursor && cursor->get_id() == resume.first_stream &&
+                 cursor->rewind_to_piece(resume.piece_count)
+             ? common_lsn
+             : std::nullopt;
+}
+
+void Primary::handle_stream_request(Member sender, const StreamRequest& request, TimePoint now,
+                                    const CopyResumeRequest* resume) {
   if (request.term != group_.term ||
       !(is_group_peer(sender.node) || is_required(sender) || is_witness(sender))) {
     return;
@@ -188,7 +198,9 @@ void Primary::handle_stream_request(Member sender, const StreamRequest& request,
     }
     return;
   }
-  const std::optional<Lsn> start_lsn = find_start_lsn(sender, request);
+  const std::optional<Lsn> start_lsn = resume != nullptr && !is_required(sender)
+                                           ? rewind_copy(sender.node, *resume)
+                                           : find_start_lsn(sender, request);
   if (!start_lsn) {
     TESSDB_CHECK(!is_required(sender), "partition {}: the log of node {} lacks committed records",
                  partition_, sender.node);
@@ -196,6 +208,8 @@ void Primary::handle_stream_request(Member sender, const StreamRequest& request,
       return;
     }
     spdlog::info("partition {}: copying to node {}", partition_, sender.node);
+    log_.get_copy_cursor(sender.node) =
+        std::make_shared<CopyCursor>(request.stream, log_.get_state());
   }
   end_relay();
   std::erase_if(streams_, [&](const auto& stream) {
@@ -204,7 +218,8 @@ void Primary::handle_stream_request(Member sender, const StreamRequest& request,
   });
   last_started_stream = request.stream;
   streams_.push_back(std::make_unique<OutboundStream>(
-      context_, log_, sender, request, start_lsn.value_or(log_.get_tail().lsn), !start_lsn, now));
+      context_, log_, sender, request, start_lsn.value_or(log_.get_tail().lsn),
+      !start_lsn || resume != nullptr ? log_.get_copy_cursor(sender.node) : nullptr, now));
 }
 
 // Shows the follower a gap, which makes it open a new stream if it has not done so.

@@ -22,7 +22,9 @@ class Primary final : public PrimaryLog {
   // Continues as primary in the term of the context's view.
   void start_term();
 
-  void handle_stream_request(Member sender, const StreamRequest& request, TimePoint now);
+  // `resume` is the message that contains `request`, if there is one.
+  void handle_stream_request(Member sender, const StreamRequest& request, TimePoint now,
+                             const CopyResumeRequest* resume = nullptr);
   void handle_stream_ack(Member sender, const StreamAck& ack, TimePoint now);
   void handle_guard_progress(TimePoint now);
   void handle_link_failure(NodeId node, TimePoint now);
@@ -104,6 +106,8 @@ class Primary final : public PrimaryLog {
   [[nodiscard]] Lsn find_witness_start_lsn(const GroupView& next_group) const;
   [[nodiscard]] std::optional<Lsn> find_start_lsn(Member follower,
                                                   const StreamRequest& request) const;
+  // Returns where the stream of that copy starts, unless it cannot continue.
+  std::optional<Lsn> rewind_copy(NodeId receiver, const CopyResumeRequest& resume);
   void reject_stream(Member follower, StreamId stream) const;
   // Returns false while no view could end the move of this partition.
   [[nodiscard]] bool can_finish_move(TimePoint now) const;

@@ -21,6 +21,7 @@ void ReplicaLog::reset(LogPosition base, Content content) {
   epoch_lsns_.clear();
   reported_commit_lsn_ = 0;
   pending_pieces_.clear();
+  copy_cursors_.clear();
 }
 
 void ReplicaLog::start_restore(const View& view, RestoreTarget target,
@@ -95,8 +96,9 @@ void ReplicaLog::continue_during_restore(LogPosition position) {
   store_->continue_log(position);
 }
 
-void ReplicaLog::start_copy(const View& view, LogPosition start) {
+void ReplicaLog::start_copy(const View& view, LogPosition start, const CopyProgress& progress) {
   reset(start, Content::kCopying);
+  copy_progress_ = progress;
   restart_epochs_.clear();
   store_->start_copy(view, start);
   store_->set_applied_position(start);
@@ -121,6 +123,8 @@ void ReplicaLog::install_copy_piece(ByteView piece) {
   const Status status = state_->install_piece(piece);
   TESSDB_CHECK(status.is_ok(), "the primary sent an invalid snapshot piece: {}", status);
   store_->append_copy_piece(piece);
+  ++copy_progress_.piece_count;
+  copy_progress_.byte_count += piece.size();
 }
 
 void ReplicaLog::truncate_after(Lsn lsn) {

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <memory>
 #include <string>
 
+#include "cluster/replication/copy_cursor.h"
 #include "cluster/replication/log_buffer.h"
 #include "cluster/replication/replica_store.h"
 #include "engine/partition/replicated_state.h"
@@ -15,6 +18,15 @@ namespace tessdb {
 class ReplicaLog {
  public:
   enum class Content : std::uint8_t { kEmpty, kRestoring, kCopying, kComplete };
+
+  struct CopyProgress {
+    std::uint64_t id = 0;           // See CopyCursor.
+    std::uint64_t total_bytes = 0;  // An estimate.
+    Member source;
+    // Of the installed pieces.
+    std::uint64_t piece_count = 0;
+    std::uint64_t byte_count = 0;
+  };
 
   // Creates the log of a witness, which has neither state nor disk image.
   ReplicaLog() = default;
@@ -65,7 +77,11 @@ class ReplicaLog {
   // Starts an empty witness log after the committed position `base`.
   void start_witness_log(LogPosition base) { reset(base, Content::kComplete); }
 
-  void start_copy(const View& view, LogPosition start);
+  void start_copy(const View& view, LogPosition start, const CopyProgress& progress);
+  // Valid while the content is kCopying.
+  [[nodiscard]] const CopyProgress& get_copy_progress() const { return copy_progress_; }
+  // Call it when the stream of a copy ends. The next one sends those pieces again.
+  void discard_pending_pieces() { pending_pieces_.clear(); }
   // Queues `piece` for installation when the current tail commits. An empty piece ends the copy.
   void add_copy_piece(ByteView piece);
   [[nodiscard]] Lsn get_checkpoint_lsn() const { return store_->get_checkpoint_lsn(); }
@@ -87,6 +103,9 @@ class ReplicaLog {
   // Primary operations, in the order of use.
   void apply_uncommitted_records();
   LogPosition append_and_apply(RecordType type, Term term, ByteView payload);
+  // Returns the cursor of the last copy to `receiver`. It is null after a restore or a copy has
+  // replaced the state.
+  std::shared_ptr<CopyCursor>& get_copy_cursor(NodeId receiver) { return copy_cursors_[receiver]; }
   // Keeps the records in the log. Returns their count.
   std::uint64_t revoke_uncommitted_records();
 
@@ -123,6 +142,8 @@ class ReplicaLog {
   // A copy starts at the primary's tail, so `commit_lsn_` can be above this value during one.
   Lsn reported_commit_lsn_ = 0;
   std::deque<PendingPiece> pending_pieces_;
+  CopyProgress copy_progress_;
+  std::map<NodeId, std::shared_ptr<CopyCursor>> copy_cursors_;
   // Empty unless the state was restored for a rejoin, and may be in an earlier generation.
   std::vector<Epoch> restart_epochs_;
   Lsn durable_lsn_ = 0;

@@ -83,6 +83,9 @@ class FakePartition final : public ReplicatedState, public ReplicaStore {
       }
       return row != rows_.end();
     }
+    [[nodiscard]] std::unique_ptr<SnapshotCursor> clone() const override {
+      return std::make_unique<Cursor>(*this);
+    }
 
    private:
     const std::map<int, int>& rows_;

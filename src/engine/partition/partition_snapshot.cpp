@@ -28,7 +28,7 @@ Result<SliceRecord> decode_slice(ByteView encoded) {
 
 class PartitionSnapshotCursor final : public SnapshotCursor {
  public:
-  PartitionSnapshotCursor(const PartitionState& state, Buffer header)
+  PartitionSnapshotCursor(const PartitionState& state, std::string header)
       : sealed_logs_(state.get_sealed_logs()),
         slices_(state.get_slices().get_slices()),
         outcomes_(state.get_outcomes()),
@@ -37,8 +37,8 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
 
   bool read_piece(Buffer& output, std::size_t target_bytes) override {
     if (!header_.empty()) {
-      encode(output, PieceKind::kHeader, TrailingBytes{header_.get_view()});
-      header_ = Buffer();
+      encode(output, PieceKind::kHeader, TrailingBytes{header_});
+      header_ = std::string();
       return true;
     }
     if (read_sealed_piece(output) || read_slice(output)) {
@@ -56,6 +56,10 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
       output.truncate(start_size);
     }
     return has_rows;
+  }
+
+  [[nodiscard]] std::unique_ptr<SnapshotCursor> clone() const override {
+    return std::make_unique<PartitionSnapshotCursor>(*this);
   }
 
  private:
@@ -88,7 +92,7 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
   const SealedLogTable& sealed_logs_;
   const SliceTable::SliceMap& slices_;
   const OutcomeTable& outcomes_;
-  Buffer header_;  // Empty once it is read.
+  std::string header_;  // Empty once it is read.
   std::optional<SealedLogTable::Key> last_sealed_key_ = SealedLogTable::Key();
   std::optional<SliceTable::Key> last_slice_key_ = SliceTable::Key();
   std::optional<SessionId> next_session_ = SessionId();
@@ -100,7 +104,7 @@ class PartitionSnapshotCursor final : public SnapshotCursor {
 std::unique_ptr<SnapshotCursor> PartitionState::start_snapshot() {
   Buffer header;
   write_header(header, false);
-  return std::make_unique<PartitionSnapshotCursor>(*this, std::move(header));
+  return std::make_unique<PartitionSnapshotCursor>(*this, std::string(header.get_view()));
 }
 
 Status PartitionState::install_piece(ByteView piece) {

@@ -17,6 +17,9 @@ class SnapshotCursor {
   // nothing, when the snapshot is complete. A piece shows the state at the last applied record, so
   // it may be used only once that record is committed.
   virtual bool read_piece(Buffer& output, std::size_t target_bytes) = 0;
+  // Returns a cursor at the same position. If the records up to the last piece commit, it stays
+  // valid when later ones are revoked.
+  [[nodiscard]] virtual std::unique_ptr<SnapshotCursor> clone() const = 0;
 };
 
 // The state of one partition replica, as replication and durability see it. It is a deterministic

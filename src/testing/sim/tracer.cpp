@@ -71,9 +71,9 @@ void trace_frame(const FrameEvent& event) {
       ScanPageRequest, ScanPageReply, ResumableScanPageRequest, ResumableScanPageReply,
       DigestRequest, DigestReply, SubscribeRequest, ViewNotification, EpochNotification,
       AdminRequest, AdminReply, InstallView, ServingUpdate, EpochUpdate, WorkerReport, LearnerHold,
-      StreamRequest, StreamStart, LogBatch, CopyPiece, StreamProbe, StreamAck, LinkProbe,
-      FetchRequest, FetchResponse, BackfillRequest, BackfillResponse, Heartbeat, ChosenView,
-      ProvisionalView, WatermarkConfirmation, VoteRequest, ViewVote, WorkerHeartbeat,
+      StreamRequest, CopyResumeRequest, StreamStart, LogBatch, CopyPiece, StreamProbe, StreamAck,
+      LinkProbe, FetchRequest, FetchResponse, BackfillRequest, BackfillResponse, Heartbeat,
+      ChosenView, ProvisionalView, WatermarkConfirmation, VoteRequest, ViewVote, WorkerHeartbeat,
       WorkerSuspicions, WorkerFence, EpochAnnouncement, EpochReport, ParticipantRequest, Vote,
       Resolution, CommitAcknowledgement, ResolutionRequest, Handoff, CommitStatusRequest,
       CommitStatusReply, DiscardNotice>(event);
