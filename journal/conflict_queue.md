@@ -39,6 +39,9 @@ Four nodes on four shared cores, one run each, without a profile. Upserts of K o
 
 Before, the backlog lasted at least 4 s beyond the first four overloads. Now it ends within 1 s.
 
+Each worker runs one contender, so the gain shrinks with their number. Twelve nodes on those cores committed 124 to 289 of 3,000 writes a second of 30 of 300 rows, against 4 to 16 before.
+In the simulator, five hops for each write allow 200 a second with 1 ms for a hop, and 40 with 5 ms. Four nodes committed about 195 and 43, and 24 nodes 143 and 27.
+
 ## Reads
 
 Two kinds of repeated work made overloads of reads collapse, also with admission windows in bytes. Both were measured as above, beside a client of single rows.

@@ -5,4 +5,4 @@
 - **Cause:** nothing limited how many conflicting writes prepared and aborted at once.
 - **Fix:** they wait in age order at their home's worker. [The design](../conflict_queue.md) has the options and the measurements.
 - **Cost:** a write of several remote keys can wait for up to 250 ms behind a conflicting one that waits for a stalled partition.
-- **Test:** `ConflictQueueTest`, and `ovl07_*.py`.
+- **Test:** `ConflictQueueTest`, `ConflictOverloadScenarioTest`, and `ovl07_*.py`.

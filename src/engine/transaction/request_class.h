@@ -49,7 +49,9 @@ class RequestClassPredictor {
     }
   }
 
-  [[nodiscard]] bool has_prediction() const { return escalation_counts_ != Counts(); }
+  [[nodiscard]] bool has_prediction() const {
+    return (escalation_counts_.front() | escalation_counts_.back()) != 0;
+  }
   // Precondition: `request_class` is at least kMedium.
   [[nodiscard]] bool predicts_class(RequestClass request_class) const {
     return escalation_counts_[get_index(request_class)] == kMinEscalationCount;
@@ -58,8 +60,6 @@ class RequestClassPredictor {
   bool should_sample_request() { return ++request_count_ % kSampleInterval == 0; }
 
  private:
-  using Counts = std::array<std::uint8_t, 2>;
-
   static constexpr std::uint8_t kMinEscalationCount = 4;
   static constexpr std::uint8_t kSampleInterval = 64;
 
@@ -67,7 +67,8 @@ class RequestClassPredictor {
     return request_class == RequestClass::kLarge ? 1 : 0;
   }
 
-  Counts escalation_counts_{};  // Since the last request that a lower class has completed.
+  // For kMedium and kLarge, since the last request that a lower class has completed.
+  std::array<std::uint8_t, 2> escalation_counts_{};
   std::uint8_t request_count_ = 0;
 };
 

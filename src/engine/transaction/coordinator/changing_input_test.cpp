@@ -54,7 +54,7 @@ struct ChangingInputTest : ::testing::Test, AccountCluster {
     return program;
   }
   // Returns a request for the owner of the phone "1", whose hint is the row ids[hinted_index].
-  TestRequest build_stale_request(Program program, std::size_t hinted_index) {
+  TestRequest build_stale_request(const Program& program, std::size_t hinted_index) {
     assign_phone(ids[hinted_index]);
     BoundProgram bound;
     const auto compiled = compile_program(program, get_state({0}).get_catalog());

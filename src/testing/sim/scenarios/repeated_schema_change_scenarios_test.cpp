@@ -46,7 +46,9 @@ class RepeatedSchemaChangeScenarioTest : public testing::Test {
         .get_library()
         .truncate_table_async("scratch", false, [this](const TransactionResult&) {
           if (is_running_) {
-            repeat_truncations();
+            // Faster changes would soon pause until the catalog is durable.
+            cluster_.get_simulation().get_scheduler().schedule_after(
+                5ms, [this] { repeat_truncations(); });
           }
         });
   }
