@@ -7,6 +7,5 @@
 - **Fix:** a read above 64 KiB is not resent while it waits on an open connection to its current primary. Beside a process that
   takes 30% of each core, the test took 99 s and had 12,879 errors. Now 5 of 5 runs take 19 to 22 s, without an error.
 - **Cost:** if only the client's link fails, such a read is forwarded after three times `link_timeout`, when the connection is replaced.
-- **Still open:** a smaller request that blocks a worker that long is resent as before, and so is a large one on a link that has
-  never answered.
+- **Still open:** a read on a link that has never answered is resent as before. [TEST41](TEST41.md) covers smaller requests.
 - **Test:** `LargeReadFailoverTest.IsNotResentWhileItsWorkerIsBusyForASecond`, which fails without the fix. The real-process test is unchanged.

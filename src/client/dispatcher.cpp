@@ -21,6 +21,9 @@ constexpr std::size_t kMaxIndependentRetryCount = 256;
 constexpr std::uint32_t kRetryCost = 10;
 constexpr std::uint32_t kMaxRetryBudget = 100 * kRetryCost;
 
+// A larger read is resent only if its connection or its primary changes.
+constexpr std::size_t kMaxSmallReadSize = 64 * kKiB;
+
 // Deadlines are found by a scan of all slots, which costs nothing while none expires. These keep
 // the scans below a few percent of the time while many do.
 constexpr Duration kMinExpiryScanInterval = 1ms;
@@ -459,12 +462,11 @@ TimePoint Dispatcher::get_next_poll_time() const {
                   std::max(earliest_deadline_, earliest_expiry_scan_time_));
 }
 
-// A large read can keep its worker silent. It has no identity, so each resend would run it again
-// and prolong the silence. The router closes the connection if the silence lasts.
-bool Dispatcher::is_large_read_in_flight(const Slot& slot) {
-  constexpr std::size_t kMaxSmallReadSize = 64 * kKiB;
-  if (slot.state != State::kSent || slot.request->target.is_write ||
-      slot.request->target.size <= kMaxSmallReadSize) {
+// A read can keep its worker silent. It has no identity, so each resend would run it again and
+// prolong the silence. The router closes the connection if the silence lasts.
+bool Dispatcher::is_read_at_primary(const Slot& slot) const {
+  const RequestTarget& target = slot.request->target;
+  if (slot.state != State::kSent || target.is_write || target.admission == Admission::kUrgent) {
     return false;
   }
   const WorkerLink& link = *slot.route.link;
@@ -473,22 +475,45 @@ bool Dispatcher::is_large_read_in_flight(const Slot& slot) {
          router_.get_route(slot.partition).primary == slot.route.primary;
 }
 
+void Dispatcher::reroute_request(Slot& slot) {
+  context_.count_event("client_rerouted_requests_total", "Requests whose route changed");
+  slot.retry_count = 0;
+  send_request(slot);
+}
+
 void Dispatcher::resend_requests(bool includes_all_waiting) {
   if (router_.get_partition_count() == 0) {
     return;
   }
-  Metric& resend_count = context_.metrics.get_counter("client_rerouted_requests_total",
-                                                      "Requests whose route changed");
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
-    if (slot.request != nullptr && slot.state != State::kHeld && !is_large_read_in_flight(slot) &&
-        (slot.route != router_.get_route(slot.partition) ||
-         (includes_all_waiting && slot.state == State::kWaiting))) {
-      resend_count.add();
-      slot.retry_count = 0;
-      send_request(slot);
+    if (slot.request == nullptr || slot.state == State::kHeld ||
+        (slot.route == router_.get_route(slot.partition) &&
+         !(includes_all_waiting && slot.state == State::kWaiting))) {
+      continue;
+    }
+    if (!is_read_at_primary(slot)) {
+      reroute_request(slot);
+    } else if (slot.request->target.size <= kMaxSmallReadSize &&
+               probed_links_.insert(slot.route.link).second) {
+      probe_primary(*slot.route.link, {slot.partition, slot.deadline, Admission::kUrgent});
     }
   }
+}
+
+// If the primary answers through another node while `link` stays silent, it is not busy.
+void Dispatcher::probe_primary(const WorkerLink& link, const RequestTarget& target) {
+  submit_query<CatalogReply>(target, CatalogRequest{}, [this, &link](const auto& /*reply*/) {
+    probed_links_.erase(&link);
+    for (std::size_t index = 0; index < slots_.size() && !context_.is_closing(); ++index) {
+      Slot& slot = slots_[index];
+      if (slot.request != nullptr && slot.state == State::kSent && slot.route.link == &link &&
+          slot.request->target.size <= kMaxSmallReadSize &&
+          slot.route != router_.get_route(slot.partition)) {
+        reroute_request(slot);
+      }
+    }
+  });
 }
 
 Dispatcher::Slot* Dispatcher::find_unsent_slot(RequestId id) {

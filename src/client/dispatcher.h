@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -108,7 +109,11 @@ class Dispatcher {
   RetryQueue::Retry create_retry(Slot& slot);
   void schedule_retry(Slot& slot, const Refusal& refusal);
   [[nodiscard]] static bool may_have_executed(const Slot& slot);
-  [[nodiscard]] bool is_large_read_in_flight(const Slot& slot);
+  // Returns true for a read that waits on an open connection to its current primary.
+  [[nodiscard]] bool is_read_at_primary(const Slot& slot) const;
+  void reroute_request(Slot& slot);
+  // Resends the small reads of `link` once its worker has answered on the route of `target`.
+  void probe_primary(const WorkerLink& link, const RequestTarget& target);
   void resend_requests(bool includes_all_waiting);
   void run_retries();
   void resume_blocked_sends();
@@ -128,6 +133,7 @@ class Dispatcher {
   RetryQueue retries_;
   std::map<const WorkerLink*, std::deque<BlockedSend>>
       blocked_sends_;  // The keys are in one array.
+  std::set<const WorkerLink*> probed_links_;
   OverloadDetector overload_;
   std::uint32_t retry_budget_;
   bool was_cut_off_ = false;

@@ -234,6 +234,20 @@ TEST_F(LargeReadFailoverTest, IsResentToANewPrimary) {
   EXPECT_NE(take_send(300ms).receiver, worker);
 }
 
+TEST_F(FailoverTest, ReadIsForwardedOnlyIfItsPrimaryAnswersThroughAnotherNode) {
+  start(read_);
+  commit(take_send());
+  start(read_);
+  const Endpoint worker = take_send().receiver;
+  // No node can forward an answer of a busy worker.
+  holds_catalog_requests = true;
+  silent_endpoints.insert(worker);
+  const auto probe = take_send<CatalogRequest>(900ms);
+  EXPECT_THAT(take_messages<ExecuteRequest>(), IsEmpty());
+  deliver(probe.receiver, CatalogReply{probe->header.request_id});
+  EXPECT_EQ(take_send().receiver, probe.receiver);
+}
+
 TEST_F(FailoverTest, DoesNotResendASlowRequestWhileTheWorkerAnswersProbes) {
   start(debit_);
   commit(take_send(5s));

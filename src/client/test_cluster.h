@@ -137,6 +137,7 @@ class ScriptedCluster : public Transport {
   std::optional<LinkFailure> connection_failure;  // If set, every connection fails.
   std::map<Endpoint, SubscribeRequest> subscriptions;
   int catalog_request_count = 0;
+  bool holds_catalog_requests = false;  // Then they are kept for take_messages.
   std::unique_ptr<ClientCore> client;
 
  protected:
@@ -179,7 +180,8 @@ class ScriptedCluster : public Transport {
           CatalogReply{request.header.request_id, epochs.announced, {encode_to_string(catalog)}});
     };
     return dispatch_message<SubscribeRequest>(message, answer_subscription) ||
-           dispatch_message<CatalogRequest>(message, answer_catalog_request) ||
+           (!holds_catalog_requests &&
+            dispatch_message<CatalogRequest>(message, answer_catalog_request)) ||
            dispatch_message<Ping>(message, [&](Ping /*ping*/) { deliver(receiver, Pong{}); });
   }
 

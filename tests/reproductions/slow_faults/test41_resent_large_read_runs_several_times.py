@@ -1,9 +1,8 @@
 """TEST41: a large read runs once, also if its worker is silent for longer than `link_timeout`.
 
-Pauses of both nodes stand for a slow machine. The client resends the read, and each copy runs,
+Pauses of both nodes stand for a slow machine. If the client resent the read, each copy would run,
 because reads have no identity. Control: the nodes do not pause.
 """
-# Known issue: expected to fail.
 
 import signal
 import time
