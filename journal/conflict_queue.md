@@ -19,11 +19,13 @@ all of them prepared in every partition and aborted, 35,000 times a second. The 
 A write enters the queue when it retries, or when it conflicts with an older member. Without retries the queue is empty, and a first attempt
 pays one comparison. Writes that lock one remote key, as those of `charging`, never enter it: that key's queue already orders them.
 
-Three details matter:
+These details matter:
 
 - The winner stays in the queue until its decision is replicated. The next prepares would otherwise overtake the decision and lose to its locks.
 - A member's backoff does not grow with its age, because the others wait for it.
 - A member may wait for a stalled partition or a lease that its successors do not need. So it delays them for at most 250 ms.
+- The commit of a transaction with leases passes the queue, because its members may be waiting for those leases.
+- The queue refuses waiters only while their number grows. At first a growing delay sufficed, which also refused a burst or a closed loop of over 2 s.
 
 ## Measurements
 

@@ -98,6 +98,8 @@ class ConflictQueue {
  private:
   // Returns the youngest ticket that is older than `age` and conflicts with one of `locks`.
   [[nodiscard]] Ticket* find_predecessor(const LockList& locks, const TransactionAge& age) const;
+  // Returns true if the waiter of `ticket`, whose turn has come, must be refused instead.
+  bool should_refuse(const Ticket& ticket, TimePoint now);
   void start_run(Ticket& ticket, TimePoint now);
   void evict_waiters(const std::vector<PartitionId>& stalled_partitions, Resume resume);
 
@@ -109,6 +111,10 @@ class ConflictQueue {
   TicketList running_;  // In the order of their start.
   std::size_t waiter_count_ = 0;
   std::size_t waiter_bytes_ = 0;
+  // The highest `waiter_count_` since the queue had no waiter or refused one, and when an arrival
+  // last exceeded it.
+  std::size_t peak_waiter_count_ = 0;
+  TimePoint growth_time_;
   OverloadDetector overload_;
   OverloadDetector::QueueHistory history_;
 };

@@ -1,3 +1,5 @@
+#include "engine/transaction/conflict_queue.h"
+
 #include <gmock/gmock.h>
 
 #include "engine/transaction/test_client.h"
@@ -107,6 +109,44 @@ TEST_F(ConflictQueueTest, FailoverOfTheHomeEmptiesTheQueue) {
     EXPECT_EQ(find_refusal(request), RefusalReason::kNotPrimary);
   }
   EXPECT_THAT(read_balances(), ElementsAre(100, 100, 100, 100));
+}
+
+TEST_F(ConflictQueueTest, OwnerOfLeasesDoesNotWait) {
+  send_contended_writes(5);
+  TestRequest commit = build_request(make_increments({ids[0], ids[2], allocate_key({2})}));
+  commit.fields.flags.lease.owner = 1;
+  EXPECT_EQ(find_code(send_request(commit)), ErrorCode::kOk);
+}
+
+// Writes of the same keys, of which one ends every 20 ms. `get_arrival_count` receives the number
+// of that step. Returns the number of refusals in 5 s.
+int count_refusals(const std::function<int(int)>& get_arrival_count) {
+  const TransactionSettings settings;
+  const Topology topology = Topology::make_uniform({.group_count = 1});
+  ConflictQueue queue(settings, topology);
+  std::map<std::uint64_t, std::unique_ptr<ConflictQueue::Ticket>> tickets;
+  std::uint64_t number = 0;
+  int refusal_count = 0;
+  for (int step = 0; step < 250; ++step) {
+    const TimePoint now(step * 20ms);
+    for (int count = get_arrival_count(step); count > 0; --count, ++number) {
+      tickets[number] =
+          queue.add_request({{0}, number, {0, number}, 0, {{1, true}, {2, true}}}, now);
+    }
+    if (!tickets.empty()) {
+      tickets.erase(tickets.begin());
+    }
+    queue.poll(now, [&](PartitionId /*home*/, std::uint64_t resumed, bool is_admitted) {
+      refusal_count += is_admitted ? 0 : static_cast<int>(tickets.erase(resumed));
+    });
+  }
+  return refusal_count;
+}
+
+TEST(ConflictQueueOverloadTest, RefusesAGrowingBacklogButNoBurstAndNoClosedLoop) {
+  EXPECT_GT(count_refusals([](int /*step*/) { return 3; }), 400);
+  EXPECT_EQ(count_refusals([](int step) { return step == 0 ? 240 : 0; }), 0);
+  EXPECT_EQ(count_refusals([](int step) { return step == 0 ? 200 : 1; }), 0);
 }
 
 struct FullConflictQueueTest : ConflictQueueTest {

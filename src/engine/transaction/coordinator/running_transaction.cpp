@@ -147,8 +147,10 @@ TimePoint RunningTransaction::compute_wait_deadline() const {
 bool RunningTransaction::admit_locks(const LockList& locks) {
   contended_locks_.insert(contended_locks_.end(), locks.begin(), locks.end());
   merge_locks(contended_locks_);
-  // The queue of a single key orders the writes that lock only that one.
+  // The queue of a single key orders the writes that lock only that one. Older writes may be
+  // waiting for the leases of this one.
   if (get_attempt().has_locking_steps() || contended_locks_.size() < 2 ||
+      get_fields().flags.lease.owner != 0 ||
       (conflict_ticket_ ? conflict_ticket_->get_lock_count() == contended_locks_.size() ||
                               has_conflict_state(ConflictQueue::State::kExpired)
                         : get_retry_count() == 0 &&
