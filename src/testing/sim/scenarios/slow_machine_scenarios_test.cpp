@@ -1,5 +1,6 @@
 // One machine has a slow disk or link. It costs only its own group, which moves off it.
 
+#include "cluster/membership/messages.h"
 #include "cluster/replication/messages.h"
 #include "testing/sim/scenarios/scenario_fixture.h"
 
