@@ -109,9 +109,24 @@ class SubscriptionCreator : public std::enable_shared_from_this<SubscriptionCrea
             return self->callback_(explain_insertion_failure(result, self->subscription_->name));
           }
           self->insertion_epoch_ = result.get_epoch();
+          self->report_errors_as_unknown();
           wait_until_stable(self->components_, result.get_epoch(),
                             self->continue_with(&SubscriptionCreator::start_attempt));
         });
+  }
+
+  // Any other error would promise that the call has changed nothing.
+  void report_errors_as_unknown() {
+    callback_ = [callback = std::move(callback_),
+                 name = subscription_->name](Result<Epoch> result) {
+      callback(
+          result.is_ok()
+              ? std::move(result)
+              : make_error(
+                    ErrorCode::kOutcomeUnknown,
+                    "subscription '{}' may exist and retain log; create it again or drop it: {}",
+                    name, result.get_status().get_message()));
+    };
   }
 
   void start_attempt() { fetch_catalog(&SubscriptionCreator::read_resume_point); }

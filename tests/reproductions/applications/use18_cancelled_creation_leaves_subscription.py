@@ -3,7 +3,6 @@
 The client is destroyed while the call waits for an epoch. kOutcomeUnknown is a correct answer.
 Control: the client is destroyed before the call has sent anything.
 """
-# Known issue: expected to fail.
 
 from reproductions.applications.support import run_program, start_cluster
 from reproductions.common import get_client_path, run_reproduction
