@@ -78,7 +78,8 @@ The token bucket of such a link hides the first excess, and each batch crosses i
 **It slowed loads on 24 real machines.** Eight loaders needed 24 to 64 s for 2.4 million subscribers instead of 13 to 18 s, and some shards were ten times slower than others. Round trips there have a p99 of 10 to 30 ms,
 and a host with 40% steal time answers late at any rate. Only slow links are now paced. A node is exempt for the rest of a table's load once all loaders together may send it 20 MB/s, when its window reaches the minimum, or
 when a queue starts at less than half of the rate of an earlier one. In the model of `link_window_test.cpp`, with up to 80% late periods, that takes 0.2 to 0.8 s in 35 of 40 cases, and at most 3.1 s. So a link between
-20 MB/s and the load's rate is saturated as in 0.5.0. The sample of `LoadWindow` is a read again for all tables.
+20 MB/s and the load's rate is saturated as in 0.5.0. The sample of `LoadWindow` is a read again for all tables. At a load average of 88, a burst of delays then exempted a slow link after 12 s, and the outage of OVL3 followed. So
+after eight queues at a similar rate, an exemption needs 5 s of other delays.
 
 ## Cost
 

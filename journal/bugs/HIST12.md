@@ -15,5 +15,9 @@
   A first piece of 4 KiB instead of 128 KiB for each partition removes a burst of 1.5 MB, and was kept. But at 4,800 tx/s it left 3,648 to 5,940 errors in 3 of 6 returns,
   against 4,046 to 4,859 in 2 of 6. In those runs the link stayed full for all 7 s with at most 8 lost packets in 250 ms, and in the others it
   had 2 MB/s left. At 5,300 tx/s every return had errors.
-- **Still open:** on a busy machine, the tester of this fix (a model) saw 1,495 to 3,758 errors in 5 of 15 returns, and none in 8 with a copy
-  of 256 KiB/s. Suspected: with under a fifth of the link left beside the three logs, a queue that has formed does not drain. `test_requests_succeed_during_copy_on_slow_link` is expected to fail.
+- **After the first fix:** on a busy machine, the tester of this fix (a model) saw 1,495 to 3,758 errors in 5 of 15 returns, and none in 8 with a copy
+  of 256 KiB/s. Suspected: with under a fifth of the link left beside the three logs, a queue that has formed does not drain.
+- **Second fix:** the copy and the learner's backlog follow the queue of the link itself, from 3 ms on ([transfer_windows.md](../transfer_windows.md)). The p99 during the copy fell from 48 to under 20 ms, and the p50 rose from 2 to 6 ms.
+  `test_requests_succeed_during_copy_on_slow_link` passed 5 of 5 runs, four of them at a load average above 60. At its rate 0.5.0 had no error in four returns on a quieter machine either, so that test alone does not show the fix;
+  `TransferWindowTest.YieldsToOtherTraffic` and `BacklogOfALearnerDoesNotDelayCommitsOnASlowLink` do.
+- **Limit:** at 5,400 tx/s the three logs alone fill the link, and requests fail as before.

@@ -32,15 +32,24 @@ TransferWindow::Options LinkWindow::get_options() const {
           .max_windows_per_message = static_cast<double>(loader_count_)};
 }
 
-// The queues of a slow link all start at about the same rate.
-void LinkWindow::update_exemption(Link& link, std::uint64_t previous_size) const {
+// The queues of a slow link all start at about the same rate. After many of them, a short period of
+// other delays must not end the pacing.
+void LinkWindow::update_exemption(Link& link, std::uint64_t previous_size, TimePoint now) const {
+  constexpr std::uint32_t kSlowLinkQueueCount = 8;
+  constexpr Duration kMaxForeignDelayDuration = 5s;
   const std::uint64_t size = link.window.get_size();
+  bool has_foreign_delay = size <= get_options().min_bytes;
   if (size < previous_size && !std::exchange(link.is_shrinking, true) && ++link.queue_count > 1) {
     link.max_queue_size = std::max(link.max_queue_size, previous_size);
-    link.is_exempt |= 2 * previous_size < link.max_queue_size;
+    has_foreign_delay |= 2 * previous_size < link.max_queue_size;
   }
   link.is_shrinking &= link.window.is_last_answer_late();
-  link.is_exempt |= size * loader_count_ >= kFastLinkWindowSize || size <= get_options().min_bytes;
+  if (link.queue_count <= kSlowLinkQueueCount || 3 * size >= link.max_queue_size) {
+    link.usual_size_time = now;
+  }
+  link.is_exempt = size * loader_count_ >= kFastLinkWindowSize ||
+                   (has_foreign_delay && (link.queue_count <= kSlowLinkQueueCount ||
+                                          now - link.usual_size_time > kMaxForeignDelayDuration));
 }
 
 void LinkWindow::record_batch(std::size_t batch_size, TimePoint now) {
@@ -75,7 +84,7 @@ void LinkWindow::record_answer(NodeId node, const Probe& probe, Duration busy_ti
                                .acked_bytes = probe.new_size,
                                .sent_bytes = total_size_ - probe.total_size + probe.new_size},
                               now);
-    update_exemption(link, previous_size);
+    update_exemption(link, previous_size, now);
   }
   link.answered_size = probe.total_size;
   link.deadline = probe.total_size < probed_size_ ? now + kProbeTimeout : kNever;

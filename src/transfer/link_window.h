@@ -53,12 +53,13 @@ class LinkWindow {
     bool is_shrinking = false;
     std::uint32_t queue_count = 0;
     std::uint64_t max_queue_size = 0;  // Of the window at the start of a queue, except the first.
+    TimePoint usual_size_time;         // When the window last was not far below that size.
 
     [[nodiscard]] bool is_limiting() const { return !is_silent && !is_exempt; }
   };
 
   [[nodiscard]] TransferWindow::Options get_options() const;
-  void update_exemption(Link& link, std::uint64_t previous_size) const;
+  void update_exemption(Link& link, std::uint64_t previous_size, TimePoint now) const;
 
   std::size_t loader_count_;
   std::map<NodeId, Link> links_;

@@ -72,6 +72,16 @@ TEST_F(LinkWindowTest, FollowsTheSlowestLinkWithAShortQueue) {
   EXPECT_LT(max_queue_delay_, 25ms);
 }
 
+TEST_F(LinkWindowTest, SlowLinkStaysPacedAfterAPeriodOfOtherDelays) {
+  nodes_.front().time_per_byte = nodes_.back().time_per_byte = 200ns;
+  run_load(5s);
+  draw_delay_ = [] { return 15ms; };
+  run_load(1s);
+  draw_delay_ = [] { return 300us; };
+  EXPECT_GT(run_load(5s), 3e6);
+  EXPECT_LT(max_queue_delay_, 25ms);
+}
+
 TEST_F(LinkWindowTest, SplitsRareBatchesThatWouldFillASlowLink) {
   nodes_.back().time_per_byte = 200ns;
   min_batch_interval_ = 150ms;
