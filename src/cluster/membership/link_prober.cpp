@@ -7,6 +7,9 @@
 namespace tessdb {
 namespace {
 
+// A connection retransmits a probe by itself, so a repetition only covers a lost connection.
+constexpr std::int64_t kRoundsPerProbe = 8;
+
 // Large transactions can fill such a link for a long time.
 std::int64_t get_max_unanswered_probe_count(const MembershipSettings& settings) {
   return 3 * std::max(settings.get_quorum_timeout(), settings.exclusion_timeout) /
@@ -17,14 +20,17 @@ std::int64_t get_max_unanswered_probe_count(const MembershipSettings& settings) 
 
 void LinkProber::handle_message(const Message& message) {
   dispatch_message<WorkerLinkCheck>(message, [&](const WorkerLinkCheck& check) {
-    if (check.worker.node != context_.self.node &&
+    if (check.worker.node != context_.self.node && !slow_links_.contains(check.worker) &&
         find_member(live_nodes_, check.worker.node) != nullptr) {
       links_.try_emplace(check.worker);
     }
   });
   dispatch_message<WorkerLinkProbe>(message, [&](const WorkerLinkProbe& probe) {
     if (probe.is_reply) {
-      links_.erase(message.sender);
+      if (const auto entry = links_.extract(message.sender);
+          entry && entry.mapped().round_count > 1 && !is_broken(entry.mapped())) {
+        slow_links_[message.sender] = kRoundsPerProbe;
+      }
     } else {
       send_probe(message.sender, /*is_reply=*/true);
     }
@@ -73,12 +79,16 @@ bool LinkProber::is_broken(const Link& link) const {
 }
 
 void LinkProber::send_probes(TimePoint now) {
-  constexpr int kProbesPerConnection = 2;
+  constexpr int kRoundsPerConnection = 2;
   if (now < next_probe_time_) {
     return;
   }
   next_probe_time_ = now + kControlHeartbeatInterval;
+  for (auto entry = slow_links_.begin(); entry != slow_links_.end();) {
+    entry = --entry->second == 0 ? slow_links_.erase(entry) : std::next(entry);
+  }
   for (auto& [worker, link] : links_) {
+    bool is_probe_due = link.round_count++ % kRoundsPerProbe == 0;
     const bool was_broken = is_broken(link);
     ++link.unanswered_count;
     if (!is_broken(link)) {
@@ -87,10 +97,13 @@ void LinkProber::send_probes(TimePoint now) {
     } else if (!was_broken) {
       spdlog::warn("worker {} of node {} does not answer; check the worker ports and the MTU",
                    worker.actor_index - kFirstWorkerActor, worker.node);
-    } else if (link.unanswered_count % kProbesPerConnection == 0) {
+    } else if (link.unanswered_count % kRoundsPerConnection == 0) {
       context_.transport.reset_link(worker);  // A new connection has no retransmission backoff.
+      is_probe_due = true;
     }
-    send_probe(worker, /*is_reply=*/false);
+    if (is_probe_due) {
+      send_probe(worker, /*is_reply=*/false);
+    }
   }
 }
 
