@@ -62,6 +62,10 @@ class ControlDurability final : public Actor {
   // Returns the number of groups whose disks are all slow enough to delay the durable epoch by a
   // large part of max_durable_lag, by the leader's last announcement.
   [[nodiscard]] std::size_t count_slow_groups() const;
+  // Returns none unless this node is the leader.
+  [[nodiscard]] std::vector<GroupId> list_lagging_groups() const {
+    return leader_ ? leader_->list_lagging_groups() : std::vector<GroupId>();
+  }
   // Returns the last update sent to the workers. `durable` is at least the last restart epoch.
   [[nodiscard]] const EpochUpdate& get_epochs() const { return worker_update_; }
   [[nodiscard]] StopPhase get_stop_phase() const {

@@ -6,6 +6,9 @@ namespace tessdb {
 namespace {
 
 constexpr int kMaxBackoffFactor = 8;  // Of disk_timeout.
+// Of max_durable_lag. The remainder is the time for a suspension and a seal.
+constexpr int kLaggingDurablePercent = 70;
+constexpr int kLaggingClosedPercent = 40;
 
 // Returns true if a disk that has closed `closed` delays the durable epoch much more than a peer's
 // that has closed `peer_closed`. Two overloaded disks take turns to be ahead.
@@ -69,6 +72,7 @@ EpochAnnouncement EpochLeader::make_announcement(const EpochAnnouncement& previo
   list_exceptional_nodes(next);
   list_slow_groups(next);
   update_silent_groups(previous, next);
+  update_lagging_groups(next, now);
   advance_stop_phase(next);
   return next;
 }
@@ -246,6 +250,51 @@ void EpochLeader::update_silent_groups(const EpochAnnouncement& previous, EpochA
       next.silent_group = group_id;
     }
   }
+}
+
+void EpochLeader::update_lagging_groups(const EpochAnnouncement& announcement, TimePoint now) {
+  const Duration max_lag = settings_.max_durable_lag;
+  const auto lags_by = [&](Epoch epoch, int percent) {
+    const Epoch announced = announcement.announced;
+    return epoch.generation == announced.generation && epoch < announced &&
+           settings_.epoch_interval * static_cast<std::int64_t>(announced.number - epoch.number) >
+               max_lag * percent / 100;
+  };
+  if (group_lags_.empty() && !lags_by(announcement.durable, kLaggingDurablePercent)) [[likely]] {
+    return;
+  }
+  for (const GroupId group_id : view_.topology.list_groups()) {
+    const GroupView& group = view_.groups[group_id.value];
+    const bool is_behind = std::ranges::any_of(group.list_counted_disks(), [&](Member member) {
+      const EpochReport& report = get_report(member);
+      return lags_by(std::min(report.closed, report.witnessed.value_or(report.closed)),
+                     kLaggingClosedPercent);
+    });
+    const auto entry = group_lags_.find(group_id);
+    if (entry == group_lags_.end()) {
+      if (is_behind && !group.is_offline() &&
+          lags_by(announcement.durable, kLaggingDurablePercent)) {
+        group_lags_[group_id] = {now};
+      }
+      continue;
+    }
+    // The interruption cancels a seal that cannot be completed.
+    const Duration age = now - entry->second.start_time;
+    entry->second.is_listed = age < 2 * max_lag;
+    if (age >= 2 * max_lag + max_lag / 2 || (!is_behind && !group.is_offline())) {
+      group_lags_.erase(entry);
+    }
+  }
+}
+
+std::vector<GroupId> EpochLeader::list_lagging_groups() const {
+  std::vector<GroupId> groups;
+  for (const auto& [group, lag] : group_lags_) {
+    if (lag.is_listed) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
 }
 
 void EpochLeader::list_exceptional_nodes(EpochAnnouncement& announcement) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "cluster/durability/epoch_messages.h"
@@ -27,6 +28,10 @@ class EpochLeader {
   }
   // Returns the announcement that follows `previous`, the newest state known to this node.
   EpochAnnouncement make_announcement(const EpochAnnouncement& previous, TimePoint now);
+  // Returns the groups whose closed epochs keep the durable one near max_durable_lag. They may only
+  // wait for the decisions of another group. A group stays listed while it is offline, but at most
+  // for twice max_durable_lag.
+  [[nodiscard]] std::vector<GroupId> list_lagging_groups() const;
 
  private:
   struct NodeProgress {
@@ -40,6 +45,11 @@ class EpochLeader {
     // A disk that fails again soon after `fault_end_time` stays listed for a growing `backoff`.
     std::optional<TimePoint> fault_end_time;
     Duration backoff{};
+  };
+
+  struct GroupLag {
+    TimePoint start_time;
+    bool is_listed = true;
   };
 
   // Returns an empty report if `member` has sent none.
@@ -57,6 +67,7 @@ class EpochLeader {
   [[nodiscard]] Epoch find_durable_epoch(Epoch watermark) const;
   [[nodiscard]] bool is_covered(GroupId group_id, const EpochAnnouncement& previous) const;
   void update_silent_groups(const EpochAnnouncement& previous, EpochAnnouncement& next);
+  void update_lagging_groups(const EpochAnnouncement& announcement, TimePoint now);
   void list_slow_groups(EpochAnnouncement& announcement) const;
   void list_exceptional_nodes(EpochAnnouncement& announcement) const;
   void advance_stop_phase(EpochAnnouncement& announcement);
@@ -67,6 +78,7 @@ class EpochLeader {
   // Indexed by GroupId: the announcements since a replica with the group's whole log reported.
   // Empty until this leader has received such a report or made an announcement.
   std::vector<std::optional<int>> silent_epoch_counts_;
+  std::map<GroupId, GroupLag> group_lags_;
   Epoch arbitrator_watermark_;
   // The stop phase `stop_epoch_phase_` ends when `stop_epoch_` is durable.
   std::optional<Epoch> stop_epoch_;

@@ -64,6 +64,26 @@ TEST_F(EpochLeaderTest, SkipsToTheSealOfAnOfflineGroupAndWaitsDuringItsReturn) {
   EXPECT_EQ(known_.durable, (Epoch{1, 11}));
 }
 
+TEST_F(EpochLeaderTest, ListsAGroupThatDelaysTheDurableEpochForALimitedTime) {
+  const auto run_for = [&](Duration duration, std::uint64_t slow_closed) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += settings_.epoch_interval) {
+      send_reports({1, 2}, make_report(known_.announced.number - 1, known_.watermark.number));
+      send_reports({3, 4}, make_report(slow_closed, known_.watermark.number));
+      announce_epoch();
+    }
+  };
+  run_for(3s, 19);
+  EXPECT_THAT(leader_.list_lagging_groups(), IsEmpty());
+  run_for(1s, 19);
+  EXPECT_THAT(leader_.list_lagging_groups(), ElementsAre(GroupId{1}));
+  run_for(10s, 19);
+  EXPECT_THAT(leader_.list_lagging_groups(), IsEmpty());
+  run_for(3s, 19);
+  EXPECT_THAT(leader_.list_lagging_groups(), ElementsAre(GroupId{1}));
+  run_for(200ms, known_.announced.number);
+  EXPECT_THAT(leader_.list_lagging_groups(), IsEmpty());
+}
+
 TEST_F(EpochLeaderTest, NamesASilentGroupUnlessWitnessesHoldItsLog) {
   send_reports({1, 2}, make_report(7, 0));
   for (int count = 1; count <= kMaxSilentEpochCount; ++count) {

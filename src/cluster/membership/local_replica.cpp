@@ -189,6 +189,7 @@ TimePoint LocalReplica::update_report(const View& view, NodeReport& report, Time
       is_disk_too_slow_ ||
       (report.has_bad_disk &&
        now - durable_epoch_time_ > context_.config.durability.max_durable_lag * 4 / 5);
+  report.lagging_groups = durability_.list_lagging_groups();
   if (view.last_kept_epoch) {
     report.kept_epoch_state =
         find_kept_epoch_state(durability_.get_disk_summary(), *view.last_kept_epoch);

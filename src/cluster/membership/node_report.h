@@ -102,6 +102,7 @@ struct NodeReport {
   bool has_congested_link = false;  // By its own LinkCongestionDetector.
   // The suspects that have been unreachable for longer than a congested link explains.
   std::vector<NodeId> confirmed_suspects;
+  std::vector<GroupId> lagging_groups;  // Only at the leader. See EpochLeader::list_lagging_groups.
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/slow_groups.h"
+
 namespace tessdb {
 namespace {
 
@@ -124,6 +126,12 @@ class OfflinePlanner {
            });
   }
 
+  // A promotion or an admission of this view may have replaced the slow nodes.
+  [[nodiscard]] bool is_too_slow() const {
+    return group_.live == peer_reports_.get_view().groups[group_id_.value].live &&
+           is_too_slow_group(peer_reports_, group_id_);
+  }
+
   // The memory of `process` may be the only source for a peer that cannot reach the seal.
   [[nodiscard]] bool must_send_copy(Member process) const {
     return peer_reports_.find_report(process)->has_bad_disk &&
@@ -174,7 +182,7 @@ class OfflinePlanner {
   // A broken link to the proposer alone does not stop the group, so a witness must agree. If no
   // witness hears from `member`, it does not matter that its control thread answers the proposer.
   [[nodiscard]] bool is_lost(Member member) const {
-    if (is_cut_off(member)) {
+    if (is_cut_off(member) || is_too_slow()) {
       return true;
     }
     if (builder_.is_connected(member)) {
@@ -196,7 +204,7 @@ class OfflinePlanner {
         return builder_.may_be_working(other) &&
                peer_reports_.is_link_broken(member.node, other.node);
       };
-      return builder_.is_connected(member) && !blocks_other_groups(member) &&
+      return builder_.is_connected(member) && !blocks_other_groups(member) && !is_too_slow() &&
              std::ranges::none_of(list_preferred_last_replicas(), lacks_link) &&
              !(are_suspicions_current(member) && is_suspected_by_witness(member));
     });
@@ -373,6 +381,8 @@ class OfflinePlanner {
       const Member process{node, peer_reports_.get_node(node).incarnation};
       if (peer_reports_.get_replication_report(process).is_at_seal &&
           (builder_.is_admissible(process) || must_send_copy(process)) &&
+          !(is_lagging_group(peer_reports_, group_id_) &&
+            peer_reports_.get_node(node).was_degraded) &&
           (!best || (is_degraded(*peer_reports_.find_report(*best)) &&
                      !is_degraded(*peer_reports_.find_report(process))))) {
         best = process;

@@ -73,6 +73,41 @@ TEST_F(OfflinePlannerTest, WaitsForASilentReplicaWhenTheLastOneHasJustStopped) {
   EXPECT_EQ(peer_reports_.change_view(), "unchanged");
 }
 
+TEST_F(OfflinePlannerTest, LaggingGroupOfDegradedNodesStaysOfflineWhileItIsListed) {
+  peer_reports_.get_report(1).lagging_groups = {{0}, {1}};
+  EXPECT_EQ(peer_reports_.change_view(), "unchanged");
+  peer_reports_.get_report(3).has_congested_link = true;
+  ASSERT_EQ(peer_reports_.change_view(), "1 2 | sealing 3 s4 w5 w6 | 5 6");
+  const auto report_slow_group = [&] {
+    peer_reports_.get_report(1).lagging_groups = {{1}};
+    peer_reports_.get_report(3).has_congested_link = true;
+  };
+  report_slow_group();
+  for (const PartitionSeal& copy : get_seal().partitions) {
+    report_copy(copy, 10);
+  }
+  ASSERT_EQ(peer_reports_.change_view(), "1 2 | offline s3 s4 | 5 6");
+  report_slow_group();
+  report_at_seal(3);
+  peer_reports_.change_view();
+  EXPECT_EQ(get_seal().state, SealState::kSealed);
+  report_at_seal(3);
+  peer_reports_.get_report(1).lagging_groups.clear();
+  peer_reports_.change_view();
+  EXPECT_EQ(get_seal().state, SealState::kReturning);
+}
+
+TEST(SlowGroupPlannerTest, WholeGroupGetsWitnessesUnlessOtherGroupsAreSlowToo) {
+  TestPeerReports peer_reports{3, 2};
+  peer_reports.get_report(1).lagging_groups = {{1}, {2}};
+  for (const std::uint16_t node : {3, 4, 5, 6}) {
+    peer_reports.get_report(node).has_cpu_shortage = true;
+  }
+  EXPECT_EQ(peer_reports.change_view(), "unchanged");
+  peer_reports.get_report(5).has_cpu_shortage = peer_reports.get_report(6).has_cpu_shortage = false;
+  EXPECT_EQ(peer_reports.change_view(), "1 2 | 3 s4 w5 w6 | 5 6");
+}
+
 TEST_F(OfflinePlannerTest, PromotionCancelsTheSeal) {
   start_seal();
   peer_reports_.silence_node(3, 5, Fault::kUnreachable);

@@ -25,6 +25,7 @@ struct PeerState {
   // The last process that answered, however long ago, has inherited the logs of the listed one.
   bool has_successor = false;
   bool had_congested_link = false;  // By its last report, however old.
+  bool was_degraded = false;        // Likewise.
 };
 
 // The input of the planners. It refers to the view and the reports, which must outlive it.

@@ -175,7 +175,8 @@ PeerReportSet PeerTable::collect_peer_reports(TimePoint since) const {
          .has_just_connected = peer.answered_at < peer.reconnected_at + settings_.control_timeout,
          .has_inaccessible_disk = has_answered && !has_disk,
          .has_successor = is_successor(*view_, node, peer.report),
-         .had_congested_link = peer.report.has_congested_link});
+         .had_congested_link = peer.report.has_congested_link,
+         .was_degraded = is_degraded(peer.report)});
   }
   return {*view_, self_.node, std::move(nodes)};
 }

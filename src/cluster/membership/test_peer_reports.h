@@ -101,7 +101,8 @@ class TestPeerReports {
            .report = process.is_answering ? &process.report : nullptr,
            .is_replaced = listed != nullptr && listed->incarnation != process.incarnation,
            .is_refusing = process.is_refusing && !process.is_answering,
-           .had_congested_link = process.report.has_congested_link});
+           .had_congested_link = process.report.has_congested_link,
+           .was_degraded = is_degraded(process.report)});
     }
     return {view_, {proposer}, std::move(nodes)};
   }

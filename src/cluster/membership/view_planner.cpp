@@ -7,6 +7,7 @@
 #include "cluster/membership/offline_planner.h"
 #include "cluster/membership/placement_planner.h"
 #include "cluster/membership/site_planner.h"
+#include "cluster/membership/slow_groups.h"
 #include "cluster/membership/version_planner.h"
 #include "cluster/membership/view_builder.h"
 #include "cluster/membership/witness_planner.h"
@@ -29,8 +30,8 @@ class ViewPlanner {
     admit_successors();
     for (const auto step : {&ViewPlanner::remove_lost_nodes, &ViewPlanner::promote_absent_node,
                             &ViewPlanner::remove_faulty_nodes, &ViewPlanner::remove_stalled_nodes,
-                            &ViewPlanner::remove_leaving_nodes, &ViewPlanner::admit_learners,
-                            &ViewPlanner::complete_promotion}) {
+                            &ViewPlanner::remove_leaving_nodes, &ViewPlanner::reduce_slow_group,
+                            &ViewPlanner::admit_learners, &ViewPlanner::complete_promotion}) {
       apply_to_groups(step);
     }
     plan_offline_groups(builder_);
@@ -203,6 +204,12 @@ class ViewPlanner {
            peer_reports_.is_link_broken(candidate.node, view_.leader);
   }
 
+  // Returns true if `candidate` would only delay the seal of a group that is too slow.
+  [[nodiscard]] bool is_no_faster(GroupId group_id, Member candidate) const {
+    return peer_reports_.get_node(candidate.node).was_degraded &&
+           is_too_slow_group(peer_reports_, group_id);
+  }
+
   // The promoted node verifies that it can complete its log, so a wrong choice costs only time.
   void promote_absent_node(GroupId group_id, GroupView& group) {
     const std::optional<Member> candidate = peer_reports_.find_promotion_candidate(group_id);
@@ -210,7 +217,7 @@ class ViewPlanner {
       return get_health(witness).is_connected && is_live_process(next_, witness);
     };
     if (!candidate || std::ranges::none_of(group.witnesses, remains_in_ack_set) ||
-        is_cut_off_from_leader(*candidate)) {
+        is_cut_off_from_leader(*candidate) || is_no_faster(group_id, *candidate)) {
       return;
     }
     const auto is_lost = [&](Member member) {
@@ -312,6 +319,23 @@ class ViewPlanner {
     }
   }
 
+  // Only a group with witnesses can go offline.
+  void reduce_slow_group(GroupId group_id, GroupView& group) {
+    const auto survivor = std::ranges::find_if(group.live, [&](Member member) {
+      return builder_.is_connected(member) &&
+             peer_reports_.find_report(member)->has_complete_memory &&
+             !peer_reports_.find_report(member)->has_bad_disk;
+    });
+    if (survivor == group.live.end() || !group.witnesses.empty() ||
+        group != view_.groups[group_id.value] || !is_too_slow_group(peer_reports_, group_id) ||
+        !can_have_safe_witnesses(builder_, group_id)) {
+      return;
+    }
+    remove_live_node(group_id,
+                     survivor == group.live.begin() ? group.live.back() : group.live.front(),
+                     "its group delays the durable epoch");
+  }
+
   // The leader may have suspended a node for the return of a replica that only it reaches.
   [[nodiscard]] bool must_leader_admit() const {
     const NodeReport* leader = peer_reports_.get_node(view_.leader).report;
@@ -327,7 +351,8 @@ class ViewPlanner {
     for (const NodeId node : peer_reports_.get_members(group_id)) {
       const Member learner{node, peer_reports_.get_node(node).incarnation};
       if (find_member(group.live, node) == nullptr && is_ready(group_id, learner) &&
-          builder_.is_admissible(learner) && !peer_reports_.find_report(learner)->yields_to_peer) {
+          !is_no_faster(group_id, learner) && builder_.is_admissible(learner) &&
+          !peer_reports_.find_report(learner)->yields_to_peer) {
         builder_.make_live(learner,
                            contains_member(group.suspended, learner) ? "resumed" : "admitted");
         builder_.mark_connected(learner);
