@@ -66,8 +66,7 @@ void AdmissionControl::install_view(const View& view) {
 
 bool AdmissionControl::accepts_requests(TimePoint now) const {
   // Most windows are slow, so this worker is. It has no time for requests that would only wait.
-  if (now < epoch_delay_end_time_ && mean_allowance_share_ < 0.5 && may_have_waiters())
-      [[unlikely]] {
+  if (delays_durable_epoch(now) && mean_allowance_share_ < 0.5 && may_have_waiters()) [[unlikely]] {
     return false;
   }
   double free_count =
@@ -91,7 +90,7 @@ void AdmissionControl::finish_utilization_period(TimePoint now) {
   const Duration period = now - start_time;
   limits_.is_durable_epoch_late = now < late_epoch_end_time_;
   limits_.has_idle_time =
-      added_busy_time < kMaxIdleUtilization * period && now >= epoch_delay_end_time_;
+      added_busy_time < kMaxIdleUtilization * period && !delays_durable_epoch(now);
   limits_.pacing_delay = context_.transport.get_pacing_delay();
   limits_.queue_delay = context_.config.transaction.target_queue_delay;
   if (const std::uint32_t answer_count = std::exchange(period_answer_count_, 0); answer_count > 0) {

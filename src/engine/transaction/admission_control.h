@@ -94,6 +94,9 @@ class AdmissionControl {
     late_epoch_end_time_ = now + kEpochDelayMemory;
     epoch_delay_end_time_ = is_cause ? late_epoch_end_time_ : epoch_delay_end_time_;
   }
+  [[nodiscard]] bool delays_durable_epoch(TimePoint now) const {
+    return now < epoch_delay_end_time_;
+  }
   // Returns true if the worker has recently waited for input, so it has no backlog.
   [[nodiscard]] bool has_idle_time() const { return limits_.has_idle_time; }
   // Returns the mean time until `partition` answers, while neither worker is saturated.

@@ -160,6 +160,28 @@ TEST_F(FlowControlTest, VoteOfASmallAttemptAboveItsBudgetHasNoRows) {
   EXPECT_LT(vote_bytes, 17 * kNoteSize);
 }
 
+TEST_F(FlowControlTest, BulkReadAboveItsBudgetWaitsForAllVotes) {
+  set_note(ids[3], kNoteSize);
+  Program program;
+  program.read("account", {ids[0]}).set_as_home();
+  program.read("account", {ids[3]}).returning_columns({"note"});
+  for (int index = 0; index < 16; ++index) {
+    const std::int64_t id = allocate_key({2});
+    expect_success({send_program(make_insert(id, 0))});
+    set_note(id, kNoteSize);
+    program.read("account", {id}).returning_columns({"note"});
+  }
+  send_program(program);
+  run_for(100ms);
+  const std::int64_t attempt_count = sum_counter("medium_attempts_total");
+  hold_frames_for({3});
+  const RequestId request = send_program(program);
+  EXPECT_EQ(sum_counter("medium_attempts_total"), attempt_count);
+  release_held_frames();
+  run_for(100ms);
+  expect_success({request});
+}
+
 TEST_F(FlowControlTest, ForwarderSendsOnlyWhatThePrimaryReads) {
   const TestRequest read = build_request(make_read({ids[0]}));
   hold_frames_for({0});

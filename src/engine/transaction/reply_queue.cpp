@@ -17,6 +17,7 @@ void ReplyQueue::release_confirmed_messages() {
   release_guarded_replies();
   ByteView headers = headers_.get_view();
   std::size_t frame_offset = 0;
+  TimePoint last_arrival_time;
   for (; !headers.empty() && load_unaligned<Barrier>(headers.data()) <= confirmed_barrier;
        headers.remove_prefix(sizeof(EntryHeader))) {
     const auto header = load_unaligned<EntryHeader>(headers.data());
@@ -28,9 +29,12 @@ void ReplyQueue::release_confirmed_messages() {
       send_entry(header, frame);
     }
     frame_offset += header.frame_size;
+    last_arrival_time = header.arrival_time;
     bulk_entry_bytes_ -= count_bulk_bytes(header.frame_size);
   }
   if (frame_offset > 0) {
+    window_.record_confirmation((headers_.size() - headers.size()) / sizeof(EntryHeader),
+                                environment_.now - last_arrival_time, environment_.now);
     headers_.pop_front(headers_.size() - headers.size());
     frames_.pop_front(frame_offset);
   }

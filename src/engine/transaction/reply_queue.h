@@ -4,6 +4,7 @@
 
 #include "engine/partition/byte_queue.h"
 #include "engine/partition/primary_log.h"
+#include "engine/transaction/replication_window.h"
 #include "engine/transaction/worker_environment.h"
 
 namespace tessdb {
@@ -79,6 +80,12 @@ class ReplyQueue {
 
   [[nodiscard]] std::size_t get_queued_bytes() const {
     return headers_.size() + frames_.size() + guarded_replies_.size() + held_reply_bytes_;
+  }
+  // Returns false if a slow ack set has more to confirm than it does in a short time.
+  [[nodiscard]] bool admit_write() {
+    return window_.admit_write(headers_.size() / sizeof(EntryHeader),
+                               environment_.admission.delays_durable_epoch(environment_.now),
+                               environment_.now);
   }
   // Omits one large reply, and the large votes and decisions of about one large request, so that
   // they cannot exclude the small ones. A write of a reference table has a copy for each partition.
@@ -166,6 +173,7 @@ class ReplyQueue {
   // The frames are apart, so that discarding a relayed one reads none of its cache lines.
   ByteQueue headers_;
   ByteQueue frames_;
+  ReplicationWindow window_;
   // The confirmed replies that wait for the ReleaseCondition: each EntryHeader is followed by its
   // frame.
   ByteQueue guarded_replies_;

@@ -132,7 +132,20 @@ bool RequestBatch::check_backlog(const QueuedRequest& queued) {
                    primary_.id, reply_bytes, primary_.environment.settings.pending_reply_bytes,
                    primary_.environment.context.config.replication.uncommitted_log_bytes));
   }
-  return is_admitted;
+  return is_admitted && check_replication_window(queued);
+}
+
+// As for an overloaded disk, the client retries until its timeout, so a failover fails no write.
+bool RequestBatch::check_replication_window(const QueuedRequest& queued) {
+  if (!queued.request.identity || primary_.replies.admit_write()) [[likely]] {
+    return true;
+  }
+  primary_.environment.refuse_request(
+      queued.requester, RefusalReason::kNotServing,
+      make_error(ErrorCode::kOverloaded,
+                 "partition {} is offered more writes than its replicas and witnesses receive",
+                 primary_.id));
+  return false;
 }
 
 bool RequestBatch::execute_local_request(const QueuedRequest& queued, const BoundProgram& program,

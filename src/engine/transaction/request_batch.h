@@ -47,6 +47,8 @@ class RequestBatch {
   bool bind_simple_request(const QueuedRequest& queued, BoundProgram& program);
   // Refuses the request and returns false if the partition has too much unconfirmed work.
   bool check_backlog(const QueuedRequest& queued);
+  // Likewise for a write, while slow replication delays the durable epoch.
+  bool check_replication_window(const QueuedRequest& queued);
   // Returns false if the request must wait for a lock, has a stale hint or exceeds the budget of
   // `request_class`, which it then raises.
   bool execute_local_request(const QueuedRequest& queued, const BoundProgram& program,

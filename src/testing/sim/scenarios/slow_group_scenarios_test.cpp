@@ -77,5 +77,42 @@ TEST_P(SlowWorkersScenarioTest, OtherGroupsKeepWriting) {
   EXPECT_EQ(load.get_pending_count(), 0);
 }
 
+// The parameter is ChargeLoad::Options::omits_sessions.
+class SlowWitnessScenarioTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OnePartition, SlowWitnessScenarioTest, testing::Bool(),
+                         testing::PrintToStringParamName());
+
+TEST_P(SlowWitnessScenarioTest, WritesContinueAtTheRateOfTheArbitratorsLink) {
+  constexpr double kRate = 4500;
+  Cluster cluster({.shape = {.group_count = 3, .partitions_per_worker = 2}});
+  ASSERT_TRUE(cluster.start().is_ok());
+  Simulation& simulation = cluster.get_simulation();
+  ChargeLoad load(cluster,
+                  {.account_count = 1'000'000, .omits_sessions = GetParam(), .timeout = 2s});
+  const auto byte_count = std::make_shared<std::int64_t>();
+  simulation.add_observer([byte_count](const FrameEvent& event) {
+    *byte_count += event.sender.node == NodeId{1} && event.receiver.node == kArbitratorId
+                       ? std::ssize(event.frame.payload)
+                       : 0;
+  });
+  for (const GroupId group : cluster.get_topology().list_groups()) {
+    simulation.crash_process(cluster.list_group(group).back());
+  }
+  load.offer_load(kRate, 1s);
+  *byte_count = 0;
+  load.offer_load(kRate, 500ms);
+  simulation.get_network().get_conditions().site_link = {
+      .remote_hosts = {kArbitratorId},
+      .transmission_time_per_byte = Duration(3 * 500ms) / *byte_count};
+  load.offer_load(kRate, 5s);
+  const ChargeLoad::Tally tally = load.offer_load(kRate, 3s);
+  EXPECT_GE(tally.commit_count, 0.6 * kRate);
+  EXPECT_LE(simulation.sum_metrics(
+                cluster.get_monitor().get_view().leader)["durable_epoch_lag_milliseconds"],
+            1500);
+  load.offer_load(0, 4s);
+  EXPECT_EQ(load.get_pending_count(), 0);
+}
+
 }  // namespace
 }  // namespace tessdb::sim
