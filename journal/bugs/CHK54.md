@@ -7,3 +7,5 @@
 - **Fix:** once its home has admitted a catalog change, no worker's backlog refuses it. A refusal of the whole cluster still does.
 - **Cost:** a worker with a backlog takes the records of one more schema change at a time.
 - **Test:** that test, unchanged. Eight of eight runs passed, four at a time, in about 7 s each.
+- **Review:** the exemption had no bound. A loop of changes with a healthy home could log past a throttled worker for ever. Once 256 KiB have passed a backlog, the next change now waits until they are durable,
+  or passes by its age. `WriteAdmissionTest.SchemaChangesPassAParticipantsBacklogOnlyUpToALimit` shows that.

@@ -15,3 +15,6 @@
 - **Status:** open. Shown by `test_overload_of_24_nodes_on_one_core` in `tests/known_issues/test_contention.py`. The
   recorded run, in which 0.92% of the requests failed under faults on many machines, was not tried.
 - **Build:** the figures are from c2b5e71, on a busy machine.
+- **Partial fix:** the server's timeout allows for the time in which the request stays unread, and neither a retry nor a handoff starts with less than three times its probable delay left.
+  With a core of their own, the 24 nodes had 0, 14, 40 and 43 unknown outcomes in 128,000, against 122 before, and 232 to 286 with only the [new windows](../flow_control.md).
+  The rest are retries whose delay exceeded the estimate. `FlowControlTest.HandoffThatWouldOutlastItsTimeoutIsRefused` tests the handoff.

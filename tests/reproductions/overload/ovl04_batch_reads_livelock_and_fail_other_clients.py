@@ -3,7 +3,6 @@
 Trigger: on 4 nodes with 1 GiB each and default settings, reads of 200 rows of 2 KB rise from 200 to
 4,000 a second. A separate client reads and writes single rows. Control: the rate stays at 200.
 """
-# Known issue: expected to fail.
 
 import statistics
 

@@ -68,35 +68,6 @@ class Load:
         time.sleep(max(0, elapsed_seconds - self.get_elapsed_seconds()))
 
 
-class CpuQuota:
-    """A new control group that limits the CPU time of one process."""
-
-    def __init__(self, cluster, node_id):
-        root = Path("/sys/fs/cgroup")
-        self._is_version_2 = (root / "cgroup.controllers").exists()
-        self._parent = root if self._is_version_2 else root / "cpu"
-        self._path = self._parent / f"tessdb-overload-{os.getpid()}-{cluster.get_pid(node_id)}"
-        self._path.mkdir()
-        cluster.cleanup.callback(self._remove_group)
-        (self._path / "cgroup.procs").write_text(str(cluster.get_pid(node_id)))
-
-    def set_limit(self, core_fraction, period_microseconds=10_000):
-        """A `core_fraction` of None removes the limit."""
-        quota = core_fraction and max(1000, round(core_fraction * period_microseconds))
-        if self._is_version_2:
-            (self._path / "cpu.max").write_text(f"{quota or 'max'} {period_microseconds}")
-        else:
-            (self._path / "cpu.cfs_period_us").write_text(str(period_microseconds))
-            (self._path / "cpu.cfs_quota_us").write_text(str(quota or -1))
-
-    def _remove_group(self):
-        self.set_limit(None)
-        for pid in (self._path / "cgroup.procs").read_text().split():
-            with contextlib.suppress(ProcessLookupError):
-                (self._parent / "cgroup.procs").write_text(pid)
-        self._path.rmdir()
-
-
 @contextlib.contextmanager
 def pause_repeatedly(cluster, node_ids, pause_range_seconds, run_range_seconds):
     """Stop and continue each process independently, for uniformly random durations."""
