@@ -75,7 +75,7 @@ all live nodes of a listed group report a slow host or link themselves: they sus
 
 | One group | Failed writes of the others, without and with that |
 |---|---|
-| 5 Mbit/s | 57 and 67%; 0% |
+| 5 Mbit/s | 57 and 67%; 0%. A run of OVL2's own script still had one gap of 4.5 s |
 | 1% of a core | 18%; 7%, most of them while the group was silent |
 
 ## A witness with a slow link
@@ -97,5 +97,6 @@ Pausing the input while the oldest message is late was rejected: each resumption
   Anything else would let a recovery discard more than that setting promises.
 - A group without witnesses that is silent for four epochs still makes all groups refuse writes until it reports. Writes with shorter timeouts fail.
 - Slow disks on **all** live nodes of a whole group, with syncs of over a second, still stop all writes.
+- Writes that an overloaded disk or ack set refuses stay in the clients' retry queues until their timeout ([STR13](bugs/STR13.md), [RES15](bugs/RES15.md)).
 - Wide transactions with small rows share the normal class with other clients' multi-partition calls.
 - A worker reads up to 256 KiB of requests in an iteration however slow it is, and each client may send 32.
