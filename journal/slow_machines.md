@@ -35,3 +35,16 @@ See [STR5](bugs/STR5.md). The copy rate alone was not enough, because its minimu
 
 With syncs of 1 s, `SlowDiskOfTheOnlyWitnessDelaysNoCommit` failed for two of six seeds: the first pieces were confirmed after 5 s, the witness's memory filled, and commits waited
 for 240 ms. Four times larger files changed nothing. Writing the increments to the shared file too saves their syncs in each round, and all six seeds pass with 8 s of memory.
+
+## Extra syncs of a last replica
+
+With syncs of 1 s, a cycle of one batch and one watermark gives a durable lag of 4.1 s. A third sync in a cycle passes the 4.5 s at which the group goes offline, and
+`LastReplicaWithSyncsOfOneSecondKeepsEveryGroupWriting` failed for 4 or 5 of 8 seeds. A trace of the log actor showed three causes.
+
+| Extra sync | Change | Failed seeds |
+|---|---|---|
+| The control thread's next request overtook the deferred batch | That batch goes first | |
+| Any ended checkpoint ended the wait for the newer watermark | Only that of a copy does, whose entries must precede it | 3 of 40, with both |
+| At the first slow sync no batch had been deferred, and the same watermark was written twice | A due batch precedes a repeated watermark | 0 of 80 |
+
+A new segment still costs three more syncs, so such a disk takes its group offline when its segment is full.

@@ -227,11 +227,12 @@ Status LogActor::write_pending_data(TimePoint now) {
   if (pending_watermark_ || !flush_requests_.empty()) {
     TESSDB_RETURN_IF_ERROR(scrubber_.discard_missing_files(*directory_));
   }
-  if (pending_watermark_) {
+  if (pending_watermark_ && !should_postpone_watermark(now)) {
     TESSDB_RETURN_IF_ERROR(write_watermark(*pending_watermark_));
+    watermark_since_batch_ = pending_watermark_->watermark;
     pending_watermark_.reset();
     // The report leaves when poll returns, so a slow batch would delay the durable epoch.
-    if (rate_meter_.get_backlog_limit(now) > 0 && ended_checkpoints_.empty() &&
+    if (rate_meter_.get_backlog_limit(now) > 0 && !has_ended_copy() &&
         !std::exchange(has_deferred_batch_, true)) {
       return {};
     }
@@ -243,8 +244,22 @@ Status LogActor::write_pending_data(TimePoint now) {
   return precedes_checkpoint || now >= get_batch_deadline() ? write_batch(now) : Status();
 }
 
+bool LogActor::has_ended_copy() {
+  return std::ranges::any_of(ended_checkpoints_, [&](const CheckpointEnded& ended) {
+    return ended.checkpoint &&
+           !directory_->get_images(ended.partition).is_current_image(ended.checkpoint->image);
+  });
+}
+
+// The next request can overtake the batch that has waited for the last one. On a slow disk, that
+// batch would then wait for a second sync.
+bool LogActor::should_postpone_watermark(TimePoint now) const {
+  return (has_deferred_batch_ || watermark_since_batch_ == pending_watermark_.value().watermark) &&
+         now >= get_batch_deadline();
+}
+
 bool LogActor::should_await_watermark(TimePoint now) {
-  if (now >= watermark_deadline_ || !ended_checkpoints_.empty() ||
+  if (now >= watermark_deadline_ || has_ended_copy() ||
       (pending_watermark_ && pending_watermark_->watermark >= directory_->get_closed_epoch())) {
     watermark_deadline_ = TimePoint::min();
     return false;
@@ -320,6 +335,7 @@ Status LogActor::write_retained_entry() {
 }
 
 Status LogActor::write_batch(TimePoint now) {
+  watermark_since_batch_.reset();
   std::vector<ByteView> batch;
   std::size_t batch_bytes = 0;
   for (const PendingEntry& entry : pending_entries_) {

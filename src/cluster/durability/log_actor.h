@@ -51,6 +51,9 @@ class LogActor final : public Actor {
 
   // Performs the disk operations that are due.
   Status write_pending_data(TimePoint now);
+  // Returns true if the checkpoint of a copy has ended, which no pending entry may follow.
+  bool has_ended_copy();
+  [[nodiscard]] bool should_postpone_watermark(TimePoint now) const;
   bool should_await_watermark(TimePoint now);
   Status open_directory();
   Status write_watermark(const SyncWatermark& request);
@@ -90,6 +93,7 @@ class LogActor final : public Actor {
   LogRateMeter rate_meter_{settings_, context_.get_worker_count()};
   std::optional<SyncedBatch> unmeasured_batch_;  // The next poll tells its end time.
   bool has_deferred_batch_ = false;
+  std::optional<Epoch> watermark_since_batch_;       // The last one written after the last batch.
   TimePoint watermark_deadline_ = TimePoint::min();  // Of the wait after a slow batch.
 
   Epoch last_write_epoch_;

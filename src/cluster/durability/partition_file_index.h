@@ -95,6 +95,9 @@ class PartitionFileIndex {
   [[nodiscard]] bool has_discarded_logs() const { return !discarded_logs_.empty(); }
   // Returns the last epoch whose close record this object has removed as obsolete.
   [[nodiscard]] Epoch get_removed_epoch() const { return removed_epoch_; }
+  [[nodiscard]] bool is_current_image(LogHistoryId image) const {
+    return !images_.empty() && images_.back().id == image;
+  }
   // Returns the epochs that the current image restores.
   [[nodiscard]] std::optional<EpochRange> find_current_range() const {
     return images_.empty() ? std::nullopt : images_.back().find_restorable_range();
