@@ -95,7 +95,7 @@ TEST_F(PacedLinkTest, CongestedNodeAnswersEachPacketOfAClientOnce) {
   CongestionPacer pacer(config.network);
   for (int index = 0; index < 50; ++index) {
     pacer.add_paced_flushes(1'000'000);
-    pacer.adjust_interval(index == 0 ? 1ms : 1h, TimePoint(index * 100ms));
+    pacer.adjust_interval(index < 2 ? 1ms : 1h, TimePoint(index * 100ms));
   }
   ASSERT_EQ(pacer.get_interval(), 1h);
   const Endpoint worker = get_worker_endpoint(kFirst.node, 0);
