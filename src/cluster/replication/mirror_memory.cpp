@@ -5,9 +5,11 @@
 namespace tessdb {
 namespace {
 
-// The worker waits for the kernel in each step, so they are small.
+// The worker waits for the kernel in each step, so they are small. All workers of a host release at
+// the same time, and contend for the kernel's page lists (journal/tail_latency.md).
 constexpr std::size_t kGrowthBlockCount = 2;
-constexpr std::size_t kReleaseBlockCount = 32;
+constexpr std::size_t kMaxReleaseBytes = 256 * kKiB;
+constexpr std::size_t kMinMarkedBlockCount = 32;
 
 }  // namespace
 
@@ -54,14 +56,29 @@ Result<MirrorMemory::BlockIndex> MirrorMemory::allocate_block(std::size_t max_by
 void MirrorMemory::free_block(BlockIndex block) { is_used_[block] = 0; }
 
 // Half as many blocks again stay, so that a steady load does not make the file grow and shrink.
+std::size_t MirrorMemory::count_needed_blocks() const {
+  return peak_block_count_ * 3 / 2 + kGrowthBlockCount;
+}
+
+void MirrorMemory::mark_unused_memory() {
+  const std::size_t needed_count = count_needed_blocks();
+  peak_block_count_ = 0;
+  first_marked_block_ = is_used_.size() >= needed_count + kMinMarkedBlockCount
+                            ? std::optional(needed_count)
+                            : std::nullopt;
+}
+
 void MirrorMemory::release_unused_memory() {
-  const std::size_t needed_count = std::exchange(peak_block_count_, 0) * 3 / 2 + kGrowthBlockCount;
+  if (!first_marked_block_) {
+    return;
+  }
+  const std::size_t min_count = std::max(*first_marked_block_, count_needed_blocks());
   std::size_t count = is_used_.size();
-  while (count > needed_count && is_used_.size() - count < kReleaseBlockCount * 4 &&
+  while (count > min_count && (is_used_.size() - count) * layout_.block_bytes < kMaxReleaseBytes &&
          is_used_[count - 1] == 0) {
     --count;
   }
-  if (is_used_.size() - count >= kReleaseBlockCount) {
+  if (count < is_used_.size()) {
     std::ignore = resize_file(count);  // After an error, the file only stays larger.
   }
 }

@@ -31,7 +31,9 @@ class MirrorMemory {
   Result<BlockIndex> allocate_block(std::size_t max_bytes);
   // Precondition: no slot refers to `block`.
   void free_block(BlockIndex block);
-  // Shrinks the file by some of the blocks that were not used since the last call.
+  // Marks the blocks that were not used since the last call for release_unused_memory.
+  void mark_unused_memory();
+  // Shrinks the file by a few of the marked blocks, unless they are needed again.
   void release_unused_memory();
 
   // Marks the earlier stores as the writer's, which a successor checks. See open_shared_memory.
@@ -52,12 +54,14 @@ class MirrorMemory {
     return *reinterpret_cast<T*>(memory_.data() + offset);
   }
   Status resize_file(std::size_t block_count);
+  [[nodiscard]] std::size_t count_needed_blocks() const;
 
   std::unique_ptr<File> file_;
   MirrorLayout layout_;
   std::span<char> memory_;
   std::vector<std::uint8_t> is_used_;  // For each block.
-  std::size_t peak_block_count_ = 0;   // Up to the last block allocated since the last release.
+  std::size_t peak_block_count_ = 0;   // Up to the last block allocated since the last mark.
+  std::optional<std::size_t> first_marked_block_;
 };
 
 }  // namespace tessdb

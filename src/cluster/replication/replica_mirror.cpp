@@ -27,12 +27,13 @@ void ReplicaMirror::record_epochs(Epoch announced, Epoch durable, TimePoint now)
     if (!memory_ || is_mirror_file_lost(*actor_.shared_memory, get_file_name())) {
       create_file();
     } else {
-      memory_->release_unused_memory();
+      memory_->mark_unused_memory();
       measure_capacity();
     }
     byte_gauge_.set(memory_ ? static_cast<std::int64_t>(memory_->get_file_bytes()) : 0);
   }
   if (memory_) {
+    memory_->release_unused_memory();
     publish_worker();
   }
 }

@@ -24,7 +24,10 @@ class ReplicaMirrorTest : public testing::Test {
     ReplicaMirror mirror{context};
   };
 
-  ReplicaMirrorTest() {
+  explicit ReplicaMirrorTest(std::size_t max_bytes = kMaxBytes)
+      : simulation_(
+            {.topology = Topology::make_uniform({}), .durability = {.max_mirror_bytes = max_bytes}},
+            1) {
     spdlog::set_level(spdlog::level::off);
     simulation_.start_process(kWriter, {kFirstWorkerActor},
                               [this](const auto& context, FileSystem&) {
@@ -57,8 +60,7 @@ class ReplicaMirrorTest : public testing::Test {
     return result ? std::optional(result->piece) : std::nullopt;
   }
 
-  sim::Simulation simulation_{
-      {.topology = Topology::make_uniform({}), .durability = {.max_mirror_bytes = kMaxBytes}}, 1};
+  sim::Simulation simulation_;
   MirrorActor* actor_ = nullptr;
 };
 
@@ -169,6 +171,33 @@ TEST_F(ReplicaMirrorTest, ReleasesTheMemoryOfABurst) {
     get_mirror().record_epochs({}, {}, TimePoint() + step * 1s);
   }
   EXPECT_LT(get_memory().get_image().at(get_file_name()).size(), kMaxBytes / 4);
+}
+
+class LargeReplicaMirrorTest : public ReplicaMirrorTest {
+ protected:
+  LargeReplicaMirrorTest() : ReplicaMirrorTest(64 * kMiB) {}
+};
+
+TEST_F(LargeReplicaMirrorTest, ReleasesABurstInSmallStepsAndKeepsNewRecords) {
+  LogBuffer log;
+  for (int index = 0; index < 128; ++index) {
+    append_record(log, {1}, 64 * kKiB);
+  }
+  get_mirror().record_log(kMirroredPartition, log, 0, 0);
+  const auto get_file_bytes = [&] { return get_memory().get_image().at(get_file_name()).size(); };
+  ASSERT_GT(get_file_bytes(), 8 * kMiB);
+  for (int step = 0; step < 150; ++step) {
+    const Lsn base_lsn = log.get_tail().lsn;
+    append_record(log, {1}, step == 30 ? 6 * kMiB : 8 * kKiB);
+    get_mirror().record_log(kMirroredPartition, log, base_lsn, base_lsn);
+    const std::size_t previous_bytes = get_file_bytes();
+    get_mirror().record_epochs({}, {}, TimePoint() + step * 40ms);
+    ASSERT_LE(previous_bytes - get_file_bytes(), 256 * kKiB) << step;
+    ASSERT_TRUE(read_tail(log.get_tail()).value().records ==
+                log.copy_records(base_lsn, log.get_tail().lsn, 8 * kMiB).records)
+        << step;
+  }
+  EXPECT_LT(get_file_bytes(), 2 * kMiB);
 }
 
 TEST_F(ReplicaMirrorTest, ProvesNothingForAnotherGenerationOrTooManyViews) {
