@@ -41,6 +41,9 @@ A real-time process took half of node 3's core in bursts of 1 to 7 ms, under 5,0
 | Run-queue time plus steal time, in the existing rules | The primaries moved after 6.8 s. But on three saturated cores a healthy node gave up half of its primaries, because a busier worker waits longer on any contended host |
 | **The same in a rule of its own, with the peer's wait scaled by the ratio of the loads** | Chosen. It needs a new message, so it starts with version 6 |
 
+It can still react to a shared core. With five processes and a generator on three busy cores, a node whose worker ran 52% and waited 48% of the time gave up its primaries in
+three of three runs. A polling worker yields its core, so that wait may not have delayed requests.
+
 Steal time is that of the core on which the worker last ran. Only a unit test covers it, because this machine cannot inject it.
 
 ## Keeping the blame
