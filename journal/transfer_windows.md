@@ -56,7 +56,7 @@ The model, with links of 100 MB/s unless noted. A cell is the share of the link'
 
 The fastest growth then fell to 20%, because the first second of an import still got one node suspended.
 
-### Three mistakes of the first version
+### Four mistakes of the first version
 
 **It yielded to the queue that a starved source causes itself.** A rack returned after 30 s over links of 200 Mbit/s, while its peer lost 72% of its CPU time in bursts of 20 to 200 ms. The catch-up took 28 s, against
 1.6 s in 0.5.0. The replies that accumulate in each pause fill the link for most of the next running period, so the window stayed near its minimum, although the link idled in every pause. Nothing in the delays
@@ -81,6 +81,8 @@ when a queue starts at less than half of the rate of an earlier one. In the mode
 20 MB/s and the load's rate is saturated as in 0.5.0. The sample of `LoadWindow` is a read again for all tables. At a load average of 88, a burst of delays then exempted a slow link after 12 s, and the outage of OVL3 followed. So
 after eight queues at a similar rate, an exemption needs 5 s of other delays.
 
+**It took slowly varying delays for queues** ([CHK80](bugs/CHK80.md)). The model had only jitter that is independent for each packet. The figures for *Copy* above are from before that fix.
+
 ## Cost
 
 | Four nodes on four busy cores, alternating runs | 0.5.0 | New |
@@ -92,7 +94,7 @@ after eight queues at a similar rate, an exemption needs 5 s of other delays.
 | Rejoin from that host | 3.9 | 4.2 |
 | Load and rejoin beside 16 busy loops | 4.3 and 1.6 | 4.2 and 1.6 |
 
-Each table's load starts with about 0.2 s of small batches. A transfer that the link limits gets about 85% of its spare rate, and half in the model with jitter. A delay of another cause holds it at 4 KiB in each round trip for 2 s.
+Each table's load starts with about 0.2 s of small batches. A transfer that the link limits gets about 85% of its spare rate, and half in the model with jitter. A delay of another cause above 60 ms holds it at 4 KiB in each round trip for 2 s.
 
 ## What remains
 

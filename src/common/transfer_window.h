@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 
 #include "common/queue_detector.h"
@@ -22,7 +23,8 @@ class TransferWindow {
     std::uint64_t initial_bytes = 0;
     Duration min_tolerance{};
     Duration max_tolerance{};
-    double max_growth = 0.2;  // Relative, in one period.
+    Duration max_jitter{};    // The longest varying delay that the window learns to ignore.
+    double max_growth = 0.2;  // Relative, in one period without distance.
     double max_windows_per_message = 1;
   };
 
@@ -48,9 +50,13 @@ class TransferWindow {
 
  private:
   [[nodiscard]] Duration get_period() const { return base_delay_ + tolerance_; }
-  [[nodiscard]] Duration get_max_delay() const { return get_period() + extra_tolerance_; }
+  [[nodiscard]] Duration get_max_delay() const {
+    return get_period() + std::max(extra_tolerance_, jitter_);
+  }
   void grow_window(const Answer& answer, Duration delay);
   void shrink_window(Duration delay, bool had_queue);
+  // Call it when a queue shrinks the window from `previous_size`.
+  void detect_jitter(double previous_size, bool is_new_queue, TimePoint now);
   void update_tolerance(Duration delay, TimePoint now);
 
   Options options_;
@@ -64,6 +70,10 @@ class TransferWindow {
   Duration base_delay_{};
   Duration tolerance_ = options_.min_tolerance;
   Duration extra_tolerance_{};
+  Duration jitter_{};
+  TimePoint jitter_end_time_;
+  Duration peak_queue_delay_{};  // Of the recent queues.
+  double peak_queue_size_ = 0;   // Of the window at their start.
   TimePoint tolerance_end_time_;
   TimePoint last_answer_time_;
   // The time of the current interval, and the part of it with a queue at the smallest window.

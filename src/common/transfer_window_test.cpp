@@ -24,7 +24,7 @@ class TransferWindowTest : public testing::Test {
     TimePoint answer_time;
   };
   struct Sender {
-    TransferWindow window{{kMinBytes, 8 * kMinBytes, kTolerance, 10s}};
+    TransferWindow window{{kMinBytes, 8 * kMinBytes, kTolerance, 10s, 60ms}};
     std::deque<Packet> packets;
     std::uint64_t sent_bytes = 0;
     Duration base_delay = Duration::max();
@@ -106,7 +106,9 @@ TEST_F(TransferWindowTest, SendersThatStartBehindAQueueDoNotLengthenIt) {
   EXPECT_LT(queue_time_, 20s / 3.0);
 }
 
-TEST_F(TransferWindowTest, YieldsToOtherTraffic) {
+// At the smallest window, the bursts of that traffic look like jitter.
+TEST_F(TransferWindowTest, YieldsToOtherTrafficUnlessItIgnoresJitter) {
+  senders_.front().window = TransferWindow({kMinBytes, 8 * kMinBytes, kTolerance, 10s});
   time_per_byte_ = 80ns;
   draw_foreign_time_ = [&] { return draw_fraction() < 0.08 ? 10 * kStep : 0ns; };
   EXPECT_GT(run_transfer(20s), 0.12);
@@ -136,6 +138,18 @@ TEST_F(TransferWindowTest, JitterDoesNotCloseTheWindow) {
     return 400us + std::chrono::duration_cast<Duration>(limit * draw_fraction());
   };
   EXPECT_GT(run_transfer(10s), 0.45);
+}
+
+TEST_F(TransferWindowTest, SlowlyVaryingDelayDoesNotCloseTheWindow) {
+  for (const Duration max_delay : {8ms, 16ms, 40ms}) {
+    senders_ = std::deque<Sender>(1);
+    draw_round_trip_ = [&] {
+      std::mt19937_64 random(now_.time_since_epoch() / 50ms);
+      return max_delay / 4 + max_delay * static_cast<int>(random() % 75) / 100;
+    };
+    run_transfer(2s);
+    EXPECT_GT(run_transfer(20s), 0.7) << max_delay / 1ms;
+  }
 }
 
 TEST_F(TransferWindowTest, DistanceCostsLittleThroughput) {

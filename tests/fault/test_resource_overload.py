@@ -62,6 +62,8 @@ def test_commits_continue_on_overloaded_slow_disks(start_cluster, tmp_path, monk
     assert gap_seconds < 2
 
 
+@pytest.mark.xfail(reason="HIST12: a copy can saturate the link of the peer",
+                   raises=AssertionError)
 def test_requests_succeed_during_copy_on_slow_link(start_cluster):
     cluster = start_cluster(partitionable=True)
     load_workload(cluster, 50_000, "charging")

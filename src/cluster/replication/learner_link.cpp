@@ -23,7 +23,8 @@ LearnerLink::LearnerLink(Registry& registry, Member learner, const ReplicationSe
         SharedState{TransferWindow({.min_bytes = kMinMessageBytes,
                                     .initial_bytes = kInitialWindowBytes,
                                     .min_tolerance = tolerance,
-                                    .max_tolerance = std::max<Duration>(tolerance, 10s)})});
+                                    .max_tolerance = std::max<Duration>(tolerance, 10s),
+                                    .max_jitter = 60ms})});
   }
 }
 

@@ -1,0 +1,3 @@
+# CHK81: jitter stalls imports
+
+See [CHK80](CHK80.md).
