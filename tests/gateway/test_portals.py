@@ -9,6 +9,12 @@ from gateway.wire_messages import (FLUSH, SYNC, exchange_messages, make_bind, ma
 
 pytestmark = pytest.mark.sanitizer
 
+LOGGING_SCHEMA = [
+    "DROP TABLE IF EXISTS id_log", "CREATE TABLE id_log (id int)",
+    "CREATE OR REPLACE FUNCTION log_id(int) RETURNS int LANGUAGE sql AS "
+    "'INSERT INTO id_log VALUES ($1) RETURNING id'",
+    "CREATE OR REPLACE FUNCTION count_ids(int) RETURNS int STABLE LANGUAGE sql AS "
+    "'SELECT count(*)::int FROM t WHERE id > $1'"]
 READ_ROWS = "SELECT id FROM t ORDER BY id"
 
 
@@ -158,6 +164,22 @@ def test_named_portal_calls_a_writing_function_as_it_is_fetched(compare, compare
                                                                 batches):
     define_functions(compare)
     compare_replies("BEGIN", open_portal(query), *batches, "COMMIT", READ_ROWS)
+
+
+@pytest.mark.parametrize("value", ["log_id(id) + count_ids(0)", "count_ids(log_id(id))",
+                                   "log_id(count_ids(id))"])
+def test_stable_call_beside_a_volatile_one_sees_the_rows_at_the_bind(compare, compare_replies,
+                                                                     value):
+    compare.create_tables(*LOGGING_SCHEMA)
+    compare_replies("BEGIN", open_portal(f"SELECT {value} FROM t ORDER BY id"), fetch_rows(1),
+                    "INSERT INTO t VALUES (50)", fetch_rows(), "COMMIT")
+
+
+@pytest.mark.xfail(strict=True, reason="USE19: a later call cannot read the rows of the Bind")
+def test_named_portal_postpones_a_call_beside_a_stable_read(compare, compare_replies):
+    compare.create_tables(*LOGGING_SCHEMA)
+    compare_replies("BEGIN", open_portal("SELECT count_ids(0) + log_id(id) FROM t ORDER BY id"),
+                    fetch_rows(1), "COMMIT", "SELECT count(*) FROM id_log")
 
 
 @pytest.mark.parametrize("clause", ["", "FOR UPDATE"])

@@ -89,6 +89,32 @@ def test_calls_match_postgres(routines, statements):
     routines.compare_calls(*statements)
 
 
+@pytest.mark.parametrize("sql", [
+    "WITH p AS (SELECT pay(id) + due v FROM wallet) "
+    "UPDATE wallet SET due = due + 1 RETURNING (SELECT sum(v) FROM p)",
+    "WITH p AS (SELECT pay(1) + (SELECT count(*) FROM wallet) v) "
+    "DELETE FROM wallet WHERE id > 3 RETURNING id, (SELECT v + id FROM p)",
+    "WITH p AS (SELECT pay(1) + sum_dues() v) UPDATE wallet SET due = 0 RETURNING (TABLE p) v",
+    "WITH p AS (SELECT pay(id) + due v FROM wallet), q AS (SELECT sum(v) FROM p) "
+    "UPDATE wallet SET due = 0 RETURNING (TABLE q) v",
+    "WITH p AS (SELECT pay(1)), q AS (SELECT sum(due) FROM wallet) "
+    "SELECT clear_due(2), (TABLE q) total, (TABLE p) id"],
+    ids=["source", "subquery", "stable_call", "streamed", "written_by_call"])
+def test_with_query_reads_a_table_before_its_statement_writes_it(routines, sql):
+    routines.define(SCHEMA + """
+CREATE FUNCTION sum_dues() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(due) FROM wallet';
+CREATE FUNCTION clear_due(int) RETURNS int LANGUAGE sql
+AS 'UPDATE wallet SET due = 0 WHERE id = $1 RETURNING id'""")
+    routines.compare_calls(sql)
+
+
+@pytest.mark.xfail(strict=True, reason="PLP48: a query that reads a written table cannot wait")
+def test_unreached_with_query_on_the_written_table_makes_no_call(routines):
+    routines.define(SCHEMA)
+    routines.compare_calls("WITH p AS (SELECT pay(id) v FROM wallet) "
+                           "UPDATE wallet SET note = (SELECT sum(v) FROM p) WHERE id = 99")
+
+
 def test_write_shows_its_rows_to_volatile_calls_and_hides_them_from_reads(routines):
     routines.define(SCHEMA + """
 CREATE FUNCTION get_max_due(int) RETURNS int STABLE LANGUAGE sql

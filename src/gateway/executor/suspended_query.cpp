@@ -9,6 +9,7 @@ bool SuspendedQuery::is_suspendable(const Plan& plan) {
     return output.values[key.value_index]->has_effect;
   };
   return !plan.has_write() && query.has_effect && query.has_only_column_effects &&
+         !query.has_read_in_output_effect &&
          std::ranges::count(plan.queries, true, &Query::has_effect) == 1 &&
          !output.combines_rows() && !output.is_distinct && output.distinct_keys.empty() &&
          !output.offset && !output.postpones_last_source &&

@@ -107,6 +107,8 @@ struct Query {
   // Likewise: RETURNING has a call that can access a table of the write or of its other calls.
   bool has_dependent_output = false;
   bool has_only_column_effects = false;  // They are all in OutputPlan::columns.
+  // An output value with an effect also reads a table as of the start of the statement.
+  bool has_read_in_output_effect = false;
   // It runs as the only source of the next query, which decides how many of its rows are computed.
   bool is_streamed = false;
   // Only subqueries and other such queries read its result, so it runs when the first one does.

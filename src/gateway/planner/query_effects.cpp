@@ -9,7 +9,8 @@
 namespace tessdb::gateway {
 namespace {
 
-// The expressions of a query that have an effect, in the order in which a row passes them.
+// The expressions of a query that have an effect or a call, in the order in which a row passes
+// them.
 struct QueryEffects {
   [[nodiscard]] std::array<const ExpressionList*, 3> list_phases() const {
     return {&source_values, &write_values, &output_values};
@@ -21,8 +22,9 @@ struct QueryEffects {
 };
 
 void add_effects(const ExpressionList& values, ExpressionList& effects) {
-  std::ranges::copy_if(values, std::back_inserter(effects),
-                       [](const ExpressionPointer& value) { return value && value->has_effect; });
+  std::ranges::copy_if(values, std::back_inserter(effects), [](const ExpressionPointer& value) {
+    return value && (value->has_effect || value->has_call);
+  });
 }
 
 void add_effects(const RowStages& stages, ExpressionList& effects) {
@@ -55,7 +57,7 @@ void add_effects(const OutputPlan& output, ExpressionList& effects) {
   add_effects(ExpressionList{output.limit, output.offset}, effects);
 }
 
-QueryEffects list_effects(const Query& query) {
+QueryEffects list_effects_and_calls(const Query& query) {
   QueryEffects effects;
   add_effects(query.filter, effects.source_values);
   for (const Source& source : query.sources) {
@@ -77,6 +79,70 @@ QueryEffects list_effects(const Query& query) {
   }
   add_effects(query.output, effects.output_values);
   return effects;
+}
+
+QueryEffects list_effects(const Query& query) {
+  QueryEffects effects = list_effects_and_calls(query);
+  for (ExpressionList* values :
+       {&effects.source_values, &effects.write_values, &effects.output_values}) {
+    std::erase_if(*values, [](const ExpressionPointer& value) { return !value->has_effect; });
+  }
+  return effects;
+}
+
+// Finds the tables that a part of a statement must read as of the statement's start: all but those
+// that only volatile routines access.
+class SnapshotReadFinder {
+ public:
+  void add_query(const Query& query) {
+    for (const Source& source : query.sources) {
+      if (source.read) {
+        table_names_.insert(source.read->target.table->get_real_name());
+      }
+    }
+    const QueryEffects calls = list_effects_and_calls(query);
+    for (const ExpressionList* values : calls.list_phases()) {
+      add_values(*values);
+    }
+  }
+
+  void add_values(const ExpressionList& values) {
+    for (const ExpressionPointer& value : values) {
+      if (value->has_call) {
+        add_values(value->operands);
+      }
+      if (value->row_function && seen_functions_.insert(value->row_function.get()).second) {
+        add_function(*value->row_function);
+      }
+    }
+  }
+
+  std::set<std::string> list_tables(const SchemaCache& schema) && {
+    table_names_.merge(find_routine_reach(routines_, schema).table_names);
+    return std::move(table_names_);
+  }
+
+ private:
+  void add_function(const RowFunction& function) {
+    if (function.routine && !function.routine->is_volatile) {
+      routines_.insert(function.routine);
+    }
+    for (const RowFunction::Branch& branch : function.branches) {
+      for (const Query& query : branch.plan->queries) {
+        add_query(query);
+      }
+    }
+  }
+
+  std::set<std::string> table_names_;
+  std::set<RoutinePointer> routines_;
+  std::set<const RowFunction*> seen_functions_;
+};
+
+bool has_snapshot_read(const ExpressionList& values, const SchemaCache& schema) {
+  SnapshotReadFinder finder;
+  finder.add_values(values);
+  return !std::move(finder).list_tables(schema).empty();
 }
 
 using EffectVisitor = absl::FunctionRef<void(const SqlExpression&)>;
@@ -169,18 +235,46 @@ bool reads_only_result(const Query& query, std::size_t query_index) {
   return query.sources.size() == 1 && reads_result(query.sources[0], query_index);
 }
 
+// Returns true if the WITH query `query_index`, or one that is streamed into it, reads a table that
+// another query may write. That read must precede the write.
+bool reads_written_table(std::span<const Query> queries, std::size_t query_index,
+                         const SchemaCache& schema) {
+  std::size_t chain_begin = query_index;
+  while (chain_begin > 0 && queries[chain_begin - 1].is_streamed) {
+    --chain_begin;
+  }
+  SnapshotReadFinder finder;
+  std::set<RoutinePointer> other_routines;
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    if (index >= chain_begin && index <= query_index) {
+      finder.add_query(queries[index]);
+    } else {
+      collect_volatile_routines(queries[index], other_routines);
+    }
+  }
+  const RoutineReach reach = find_routine_reach(other_routines, schema);
+  const auto& write = queries.back().write;
+  return std::ranges::any_of(std::move(finder).list_tables(schema), [&](const std::string& name) {
+    return (reach.has_side_effect && reach.table_names.contains(name)) ||
+           (write && (name == write->target.table->get_real_name() ||
+                      std::ranges::count(write->target.table->child_tables, name) > 0));
+  });
+}
+
 // A WITH query that writes runs before the main query, so the queries before it cannot wait.
-void mark_deferred_queries(std::span<Query> queries) {
+void mark_deferred_queries(std::span<Query> queries, const SchemaCache& schema) {
   const auto first_effect = std::ranges::find_if(queries, &Query::has_effect) - queries.begin();
   for (auto index = std::ssize(queries) - 2; index >= first_effect && !queries[index].write;
        --index) {
     queries[index].is_deferred =
-        std::none_of(queries.begin() + index + 1, queries.end(), [&](const Query& reader) {
-          return !reader.is_deferred &&
-                 std::ranges::any_of(reader.sources, [&](const Source& source) {
-                   return reads_result(source, index);
-                 });
-        });
+        std::none_of(queries.begin() + index + 1, queries.end(),
+                     [&](const Query& reader) {
+                       return !reader.is_deferred &&
+                              std::ranges::any_of(reader.sources, [&](const Source& source) {
+                                return reads_result(source, index);
+                              });
+                     }) &&
+        !reads_written_table(queries, index, schema);
   }
 }
 
@@ -224,6 +318,8 @@ void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_count
     query.has_only_column_effects = std::cmp_equal(
         effect_count, std::count_if(first_value, first_value + std::ssize(query.output.columns),
                                     std::mem_fn(&SqlExpression::has_effect)));
+    query.has_read_in_output_effect =
+        plan.calls_routines && has_snapshot_read(effects.output_values, schema);
     if (index == 0 || plan.queries[index - 1].write || reference_counts[index - 1] != 1 ||
         !reads_only_result(query, index - 1)) {
       chain_begin = index;
@@ -238,7 +334,7 @@ void analyze_effects(Plan& plan, const std::vector<std::size_t>& reference_count
     }
   }
   if (plan.calls_routines) {
-    mark_deferred_queries(plan.queries);
+    mark_deferred_queries(plan.queries, schema);
   }
 }
 
