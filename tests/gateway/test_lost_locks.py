@@ -151,6 +151,18 @@ def test_autocommit_statement_waits_for_an_advisory_lock(connection, other, sql)
     assert any(line.startswith("Requests: 1 in autocommit") for line, in plan), plan
 
 
+def test_autocommit_statement_passes_the_limit_of_advisory_locks(connection, connect):
+    sql = "SELECT pg_advisory_xact_lock(n) FROM generate_series(10001, 14100) n"
+    other = connect()
+    connection.execute("BEGIN; SELECT pg_advisory_xact_lock(14099)")
+    other.execute("SET lock_timeout = '1s'")
+    with pytest.raises(errors.LockNotAvailable):
+        other.execute(sql)
+    connection.execute("COMMIT")
+    other.execute("RESET lock_timeout")
+    assert other.execute(sql).rowcount == 4100
+
+
 def test_row_lock_that_another_block_has_taken_fails_its_holder(connection, connect):
     lock = "BEGIN; SELECT id FROM account WHERE id = 1 FOR UPDATE"
     connection.execute(lock)

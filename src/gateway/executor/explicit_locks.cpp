@@ -18,9 +18,12 @@ ConflictKey compute_lock_key(const Step& read) {
 
 }  // namespace
 
-void SqlTransaction::take_advisory_lock(std::uint64_t key) {
+void SqlTransaction::take_advisory_lock(std::uint64_t key, bool is_autocommit) {
   if (!advisory_locks_) {
     advisory_locks_.emplace(cluster_, task_);
+  }
+  if (is_autocommit && advisory_locks_->is_at_lock_limit()) {
+    return advisory_locks_->wait_until_free(key);
   }
   if (advisory_locks_->acquire_lock(key) && can_outlive_error_) {
     add_undo_action([this, key] { advisory_locks_.value().release_lock(key); });

@@ -104,8 +104,9 @@ class SqlTransaction {
   // application avoids deadlocks.
   bool lock_written_rows(std::span<const Step> pending_steps);
   bool lock_selected_rows(const Step& step);
-  // Takes a lock that stands for no row, until the transaction ends.
-  void take_advisory_lock(std::uint64_t key);
+  // Takes a lock that stands for no row, until the transaction ends. With `is_autocommit`, a lock
+  // beyond the limit is only waited for, because a conflict repeats the statement.
+  void take_advisory_lock(std::uint64_t key, bool is_autocommit);
 
   // Precedes a statement of the client, unlike begin_statement, which also precedes nested ones.
   // Without `locks_writes`, only FOR UPDATE locks rows.

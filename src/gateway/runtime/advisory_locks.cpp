@@ -77,10 +77,31 @@ bool AdvisoryLocks::acquire_lock(std::uint64_t key) {
   if (keys_.contains(key)) {
     return false;
   }
-  if (keys_.size() == kMaxAdvisoryLockCount) {
+  if (is_at_lock_limit()) {
     throw SqlError(sqlstate::kProgramLimitExceeded, "the transaction has {} advisory locks",
                    kMaxAdvisoryLockCount);
   }
+  wait_for_lock(key);
+  return true;
+}
+
+bool AdvisoryLocks::is_at_lock_limit() const { return keys_.size() >= kMaxAdvisoryLockCount; }
+
+void AdvisoryLocks::wait_until_free(std::uint64_t key) {
+  if (keys_.contains(key)) {
+    return;
+  }
+  Program read;
+  read.read(kStagingLeaseTable, select_lock_row());
+  const TransactionResult result = execute_program(read, make_advisory_row_key(key));
+  throw_if_error(result.get_status());
+  if (result[0].has_row()) {
+    wait_for_lock(key);
+    release_lock(key);
+  }
+}
+
+void AdvisoryLocks::wait_for_lock(std::uint64_t key) {
   const TimePoint start_time = read_clock();
   queue_locks_.acquire_locks({key ^ kQueueKeyMask});
   // After an outage, the wait gives the holder time for a renewal.
@@ -101,7 +122,6 @@ bool AdvisoryLocks::acquire_lock(std::uint64_t key) {
   }
   std::move(release).Cancel();
   keys_.insert(key);
-  return true;
 }
 
 bool AdvisoryLocks::try_acquire_lock(std::uint64_t key, bool may_take_over) {

@@ -19,11 +19,15 @@ class AdvisoryLocks {
   // Waits until the timeout of the statement or else of the gateway, which also ends a deadlock.
   // Returns false if the transaction has the lock already.
   bool acquire_lock(std::uint64_t key);
+  // Waits likewise until the lock is free, but does not keep it, so no limit applies.
+  void wait_until_free(std::uint64_t key);
+  [[nodiscard]] bool is_at_lock_limit() const;
   void release_lock(std::uint64_t key);
   // Returns false if another transaction has taken one of the locks.
   bool are_locks_held();
 
  private:
+  void wait_for_lock(std::uint64_t key);
   bool try_acquire_lock(std::uint64_t key, bool may_take_over);
   void renew_locks();
   void erase_lock_row(std::uint64_t key);

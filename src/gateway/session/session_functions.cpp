@@ -120,7 +120,7 @@ Value SqlSession::advance_sequence(const std::vector<Value>& arguments) {
 // A user who cannot write must not delay those who can.
 void SqlSession::take_advisory_lock(std::uint64_t key) {
   if (may_write(identity_.role, identity_.grants)) {
-    get_transaction().take_advisory_lock(key);
+    get_transaction().take_advisory_lock(key, state_ != State::kInBlock);
   }
 }
 
