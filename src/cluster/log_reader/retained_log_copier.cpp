@@ -32,9 +32,10 @@ bool RetainedLogCopier::handle_message(const Message& message, TimePoint now) {
       } else {
         is_pending_ = true;
       }
-    } else if (copy_.last_close_lsn >= copy_.own_first_lsn) {
+    } else if (copy_.last_close_lsn >= std::max(copy_.own_first_lsn, start.lsn)) {
+      // `start.lsn` is the greater one while this copy replaces an earlier one.
       copy_.own_first_lsn = start.lsn;
-      finish_partition();
+      finish_source();
     }
   };
   return dispatch_message<StoredLogStart>(message, handle_start) ||
@@ -49,13 +50,19 @@ void RetainedLogCopier::handle_reply(const ReadLogReply& reply, TimePoint now) {
   ++request_id_;
   const Status status = reply.status.is_ok() ? expand_log_reply(reply, records_) : reply.status;
   if (status.is_ok() && !records_.empty()) {
+    copy_.first_source = copy_.position ? copy_.first_source : copy_.sources.front();
     return store_records(records_.get_view(), now);
   }
   request_time_ = now + kCopyRetryDelay;
   std::rotate(copy_.sources.begin(), copy_.sources.begin() + 1, copy_.sources.end());
   if (!status.is_ok() && status.get_code() != ErrorCode::kUnavailable) {
     copy_.sources.pop_back();
-    if (copy_.sources.empty()) {
+    if (!copy_.sources.empty() || copy_.has_stale_sources) {
+      return;
+    }
+    if (copy_.has_absent_peer) {
+      postpone_partition();
+    } else {
       spdlog::warn("partition {}: no peer supplies the log that the subscriptions need: {}",
                    reply.partition, status);
       finish_partition();
@@ -75,7 +82,7 @@ void RetainedLogCopier::store_records(ByteView records, TimePoint now) {
         record->type == RecordType::kEpochClose ? Decoder(record->payload).read<Epoch>() : Epoch{};
     if (closed >= retained_epoch_) {
       if (copy_.last_close_lsn == 0 && record->position.lsn >= copy_.own_first_lsn) {
-        return finish_partition();
+        return finish_source();
       }
       copy_.last_close_lsn = record->position.lsn;
       entry.closed_epoch = closed;
@@ -93,32 +100,70 @@ void RetainedLogCopier::store_records(ByteView records, TimePoint now) {
   request_time_ = now + Duration(1s) * std::ssize(entry.records.bytes) / bytes_per_second;
   if (entry.first_lsn != 0) {
     awaits_disk_ = true;
+    has_stored_records_ = true;
     context_.transport.send({context_.self.node, kLogActor}, StoreRetainedLog{request_id_, entry});
+  }
+}
+
+// A peer whose disk was replaced may lack records that another one has, so each is asked.
+void RetainedLogCopier::finish_source() {
+  std::erase(copy_.sources, copy_.first_source);
+  copy_.position.reset();
+  copy_.last_close_lsn = 0;
+  request_time_ = TimePoint::min();
+  if (copy_.sources.empty() && !copy_.has_stale_sources) {
+    copy_.has_absent_peer ? postpone_partition() : finish_partition();
   }
 }
 
 void RetainedLogCopier::finish_partition() {
   checked_first_lsns_[partitions_.front()] = copy_.own_first_lsn;
+  start_next_partition();
+}
+
+void RetainedLogCopier::postpone_partition() {
+  postponed_partitions_.push_back(partitions_.front());
+  start_next_partition();
+}
+
+void RetainedLogCopier::start_next_partition() {
   partitions_.pop_front();
   is_pending_ &= !partitions_.empty();
+  has_stored_records_ &= !partitions_.empty();
   copy_ = {};
   request_time_ = TimePoint::min();
+}
+
+void RetainedLogCopier::update_peers(const View& view) {
+  const NodeId self = context_.self.node;
+  std::vector<Member> peers = view.get_group(self).list_counted_disks();
+  std::erase_if(peers, [&](Member member) { return member.node == self; });
+  if (peers == peers_) {
+    return;
+  }
+  peers_ = std::move(peers);
+  copy_.has_stale_sources = true;
+  is_pending_ |= !postponed_partitions_.empty();
+  std::ranges::copy(std::exchange(postponed_partitions_, {}), std::back_inserter(partitions_));
 }
 
 void RetainedLogCopier::send_request(const View& view, TimePoint now) {
   const PartitionId partition = partitions_.front();
   const NodeId self = context_.self.node;
-  std::vector<NodeId> peers;
-  if (view.topology.get_group(partition) == view.topology.get_group(self)) {
-    for (const Member member : view.get_group(partition).list_counted_disks()) {
-      if (member.node != self) {
-        peers.push_back(member.node);
-      }
-    }
-  }
-  if (peers.empty()) {
+  const GroupId group = view.topology.get_group(self);
+  const std::size_t peer_count = view.topology.list_members(group).size() - 1;
+  if (view.topology.get_group(partition) != group || peer_count == 0) {
     copy_ = {};
     return finish_partition();
+  }
+  if (peers_.empty()) {
+    // A disk that has lacked no record so far does not count as incomplete while its peers are
+    // down.
+    if (!has_stored_records_) {
+      return postpone_partition();
+    }
+    request_time_ = now + kCopyRetryDelay;
+    return;
   }
   if (copy_.own_first_lsn == 0) {
     awaits_disk_ = true;
@@ -126,9 +171,10 @@ void RetainedLogCopier::send_request(const View& view, TimePoint now) {
                             StoreRetainedLog{++request_id_, {.partition = partition}});
     return;
   }
-  std::erase_if(copy_.sources, [&](NodeId node) { return std::ranges::count(peers, node) == 0; });
-  if (copy_.sources.empty()) {
-    copy_.sources = std::move(peers);
+  if (std::exchange(copy_.has_stale_sources, false)) {
+    copy_.sources.clear();
+    std::ranges::transform(peers_, std::back_inserter(copy_.sources), &Member::node);
+    copy_.has_absent_peer = peers_.size() < peer_count;
   }
   request_time_ = now + kCopyRequestTimeout;
   context_.transport.send(
@@ -151,6 +197,7 @@ TimePoint RetainedLogCopier::poll(const View* view, const SubscriptionSummary& s
   if (const std::uint32_t generation = is_needed ? view->get_generation() : 0;
       std::exchange(generation_, generation) != generation) {
     partitions_.clear();
+    postponed_partitions_.clear();
     if (is_needed) {
       std::ranges::copy(view->topology.list_partitions(view->topology.get_group(self)),
                         std::back_inserter(partitions_));
@@ -160,6 +207,9 @@ TimePoint RetainedLogCopier::poll(const View* view, const SubscriptionSummary& s
     awaits_disk_ = false;
     request_time_ = now;
     ++request_id_;
+  }
+  if (is_needed) {
+    update_peers(*view);
   }
   while (is_needed && !partitions_.empty() && !awaits_disk_ && now >= request_time_) {
     send_request(*view, now);

@@ -194,6 +194,46 @@ TEST_P(SubscriptionScenarioTest, InterruptedCopyOfTheRetainedLogIsRepeated) {
   wait_until_healthy();
 }
 
+TEST_P(SubscriptionScenarioTest, CopyOfTheRetainedLogContinuesAfterASuspensionOfItsSource) {
+  options_.config.durability.disk_io_bytes = 4 * kKiB;
+  start_stalled_consumer();
+  run_for(3s);
+  const int& stored_count = count_deliveries<StoreRetainedLog>(match_receiver(kA));
+  restart_with_empty_disk(kA);
+  wait_until("a part of the log", [&] { return stored_count >= 3; });
+  pause_nodes({kB});
+  wait_until_removed({kB});
+  run_for(6s);  // Longer than the timeout of a request.
+  resume_nodes({kB});
+  wait_until_healthy();
+  run_for(3s);
+  restart_with_empty_disk(kB);
+  wait_until_healthy();
+}
+
+using SubscriptionSourceScenarioTest = SubscriptionScenarioTest;
+INSTANTIATE_TEST_SUITE_P(Replicas, SubscriptionSourceScenarioTest, testing::Values(3),
+                         testing::PrintToStringParamName());
+
+TEST_P(SubscriptionSourceScenarioTest, ReplacedDisksCopyTheRetainedLogFromThePeerThatHasIt) {
+  options_.config.durability.disk_io_bytes = 4 * kKiB;
+  start_stalled_consumer();
+  run_for(3s);
+  const NodeId last_node = peers_.back();
+  const Endpoint log_source{last_node, kFirstCheckpointActor};
+  get_simulation().pause_thread(log_source, kIndefinitely);
+  for (const NodeId node : {kA, kB}) {
+    restart_with_empty_disk(node);
+    wait_until("the return", [&] { return is_live(node); });
+  }
+  run_for(1s);
+  get_simulation().pause_thread(log_source, {});
+  run_for(10s);
+  wait_until_healthy();
+  restart_with_empty_disk(last_node);
+  wait_until_healthy();
+}
+
 TEST_P(SubscriptionScenarioTest, LosingEveryDiskBeforeItsLogIsCopiedFailsTheSubscription) {
   start_stalled_consumer();
   get_simulation().pause_thread({kB, kFirstCheckpointActor}, kIndefinitely);  // It reads the log.
