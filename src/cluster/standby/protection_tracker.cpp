@@ -146,12 +146,14 @@ Epoch ProtectionTracker::get_retained_epoch() const {
   return epoch;
 }
 
-ProtocolVersion ProtectionTracker::find_common_version() const {
+ProtocolVersion ProtectionTracker::find_common_version(TimePoint now) const {
   ProtocolVersion version = get_supported_versions().max;
   for (const NodeId node : description_.topology.list_processes()) {
     const auto process = processes_.find(node);
-    version = std::min(version, process == processes_.end() ? ProtocolVersion{}
-                                                            : process->second.report.max_version);
+    // A silent process may start again with another release.
+    const bool is_silent =
+        process == processes_.end() || now - process->second.report_time >= kMaxNodeDelay;
+    version = std::min(version, is_silent ? ProtocolVersion{} : process->second.report.max_version);
   }
   return version;
 }

@@ -40,7 +40,7 @@ class ProtectionTracker {
   // Returns an epoch that every node has closed.
   [[nodiscard]] Epoch get_retained_epoch() const;
   // See StandbyPing::max_version.
-  [[nodiscard]] ProtocolVersion find_common_version() const;
+  [[nodiscard]] ProtocolVersion find_common_version(TimePoint now) const;
   // Returns a time after which a majority of the voters was not frozen.
   [[nodiscard]] TimePoint get_unfrozen_time() const;
   [[nodiscard]] bool can_protect(TimePoint now) const;

@@ -52,6 +52,21 @@ TEST_F(ProtectionTrackerTest, EpochIsProtectedOnceAMajorityOfVotersHasSyncedIt) 
   EXPECT_EQ(tracker_.get_protected_epoch(), (Epoch{1, 6}));
 }
 
+TEST_F(ProtectionTrackerTest, CommonVersionNeedsARecentReportOfEveryProcess) {
+  StandbyReport report = make_report(7);
+  report.max_version = get_supported_versions().max;
+  for (const NodeId node : description_.topology.list_processes()) {
+    send_reports({node.value}, report);
+  }
+  EXPECT_EQ(tracker_.find_common_version(now_), report.max_version);
+  now_ += 1s;
+  for (const NodeId node : description_.topology.list_processes()) {
+    EXPECT_EQ(tracker_.find_common_version(now_), ProtocolVersion{});
+    send_reports({node.value}, report);
+  }
+  EXPECT_EQ(tracker_.find_common_version(now_), report.max_version);
+}
+
 // Node 1 loses its disk after its report, and another supervisor admits its successor while only
 // node 2 has the watermark.
 TEST_F(ProtectionTrackerTest, MajorityMustHoldTheWatermarkAtOneTime) {

@@ -52,7 +52,7 @@ TimePoint StandbySupervisor::poll(TimePoint now) {
   const bool has_new_epoch = tracker_.get_protected_epoch() != protected_epoch;
   if (is_heartbeat_due || has_new_epoch) {
     next_heartbeat_time_ = now + kSiteHeartbeatInterval;
-    ping_primary();
+    ping_primary(now);
   }
   if (is_heartbeat_due || has_new_epoch || needs_echo || tracker_.get_watermark() != watermark) {
     announce_epochs(now);
@@ -74,13 +74,13 @@ void StandbySupervisor::announce_epochs(TimePoint now) {
   }
 }
 
-void StandbySupervisor::ping_primary() {
+void StandbySupervisor::ping_primary(TimePoint now) {
   StandbyPing ping{.pairing = description_.pairing,
                    .known_view = description_.primary_view.number,
                    .protected_epoch = tracker_.get_protected_epoch(),
                    .retained_epoch = tracker_.get_retained_epoch(),
                    .released_term = tracker_.find_released_term(),
-                   .max_version = tracker_.find_common_version()};
+                   .max_version = tracker_.find_common_version(now)};
   const TimePoint unfrozen_time = tracker_.get_unfrozen_time();
   for (const NodeId node : description_.primary_view.topology.list_processes()) {
     PrimaryProcess& process = primary_processes_[get_remote_endpoint(node)];

@@ -28,7 +28,7 @@ class StandbySupervisor {
 
   [[nodiscard]] std::optional<Epoch> find_min_protected_epoch() const;
   void announce_epochs(TimePoint now);
-  void ping_primary();
+  void ping_primary(TimePoint now);
 
   ActorContext context_;
   const StandbyDescription& description_;
