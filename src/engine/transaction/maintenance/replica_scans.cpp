@@ -88,10 +88,18 @@ ReplicaScans::Scan& ReplicaScans::open_scan(const OpenScanRequest& request, Part
   return scan;
 }
 
-// A primary that is sent a copy was deposed, or has replaced the sender. Its log may differ.
+// A primary that is sent a copy was deposed, or has replaced the sender. Its log may differ until
+// it has left that role and revoked its uncommitted records.
+void ReplicaScans::defer_copy(ScanId scan_id, const Message& message) {
+  deferred_copies_.push_back({scan_id, message, std::string(message.payload)});
+  if (deferred_copies_.size() > environment_.settings.max_scan_count) {
+    deferred_copies_.erase(deferred_copies_.begin());
+  }
+}
+
 void ReplicaScans::copy_scan(const CopyScan& copy) {
   const Epoch epoch = state_.get_epoch();
-  if (is_primary_ || epoch.generation != copy.epoch.generation || epoch > copy.epoch ||
+  if (epoch.generation != copy.epoch.generation || epoch > copy.epoch ||
       state_.get_catalog().get_version() != copy.schema_version) {
     return;
   }
@@ -104,12 +112,24 @@ void ReplicaScans::copy_scan(const CopyScan& copy) {
   }
 }
 
+void ReplicaScans::install_deferred_copies() {
+  for (DeferredCopy& deferred : deferred_copies_) {
+    deferred.message.payload = deferred.payload;
+    dispatch_message<CopyScan>(deferred.message, [&](const CopyScan& copy) { copy_scan(copy); });
+  }
+}
+
 void ReplicaScans::close_scan(ScanId scan_id) {
   if (Scan* scan = find_scan(scan_id)) {
     interrupt_request(*scan, {ErrorCode::kUnavailable, "the scan has ended"});
     scans_.erase(scan_id);
     next_poll_time_ = TimePoint::min();
   }
+}
+
+void ReplicaScans::start_primary_role() {
+  is_primary_ = true;
+  deferred_copies_.clear();
 }
 
 void ReplicaScans::end_primary_role() {
@@ -121,6 +141,11 @@ void ReplicaScans::end_primary_role() {
   });
   for (auto& [scan_id, scan] : scans_) {
     scan.opener = nullptr;
+  }
+  // A revocation may follow at once, and then installs them again.
+  if (!deferred_copies_.empty()) {
+    state_.set_write_observer(this);
+    install_deferred_copies();
   }
 }
 
@@ -139,13 +164,18 @@ void ReplicaScans::handle_client_message(const Message& message) {
 }
 
 void ReplicaScans::handle_replica_message(const Message& message) {
-  dispatch_message<CopyScan>(message, [&](const CopyScan& copy) { copy_scan(copy); });
+  dispatch_message<CopyScan>(message, [&](const CopyScan& copy) {
+    is_primary_ ? defer_copy(copy.scan_id, message) : copy_scan(copy);
+  });
   dispatch_message<ScanProgressNotice>(message, [&](const ScanProgressNotice& notice) {
     if (Scan* scan = find_scan(notice.scan_id)) {
       advance_scan(*scan, notice.page_index, notice.token);
     }
   });
   dispatch_message<ScanLifetimeNotice>(message, [&](const ScanLifetimeNotice& notice) {
+    std::erase_if(deferred_copies_, [&](const DeferredCopy& copy) {
+      return notice.is_closed && copy.scan_id == notice.scan_id;
+    });
     notice.is_closed ? close_scan(notice.scan_id) : extend_scan(notice.scan_id);
   });
 }
@@ -288,6 +318,9 @@ void ReplicaScans::interrupt_request(Scan& scan, const Status& status) {
 }
 
 TimePoint ReplicaScans::poll_scans() {
+  if (!is_primary_) {
+    deferred_copies_.clear();
+  }
   const TimePoint now = environment_.now;
   TimePoint wake_time = kNever;
   bool awaits_event = false;
@@ -396,6 +429,9 @@ void ReplicaScans::observe_revocation() {
         scan.snapshot.get_epoch() > state_.get_closed_epoch()) {
       close_scan(scan_id);
     }
+  }
+  if (!is_primary_) {
+    install_deferred_copies();
   }
 }
 

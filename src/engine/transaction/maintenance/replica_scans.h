@@ -49,7 +49,7 @@ class ReplicaScans final : public WriteObserver {
   // Adds the scan that `opener` has opened, and copies it to the other replicas.
   Scan& open_scan(const OpenScanRequest& request, PartitionScan snapshot, PrimaryPartition& opener);
   void close_scan(ScanId scan_id);
-  void start_primary_role() { is_primary_ = true; }
+  void start_primary_role();
   // Ends the scans that only their opener can continue.
   void end_primary_role();
 
@@ -78,10 +78,18 @@ class ReplicaScans final : public WriteObserver {
   void observe_replacement() override;
 
  private:
+  struct DeferredCopy {
+    ScanId scan_id = 0;
+    Message message;  // Of a CopyScan. Its payload has expired.
+    std::string payload;
+  };
+
   TimePoint poll_scans();
   Scan* find_scan(ScanId scan_id);
   Scan& add_scan(ScanId scan_id, PartitionScan snapshot, std::uint64_t token_key);
   void copy_scan(const CopyScan& copy);
+  void defer_copy(ScanId scan_id, const Message& message);
+  void install_deferred_copies();
   void extend_scan(ScanId scan_id);
   static void record_client(Scan& scan, Endpoint client);
   // Moves `scan` to the position of `token`, unless it is there. Returns false if it cannot.
@@ -108,6 +116,8 @@ class ReplicaScans final : public WriteObserver {
   bool is_primary_ = false;
   // A finished scan stays until its slot is needed, so that its last page can be requested again.
   std::map<ScanId, Scan> scans_;
+  // Those that arrived in the primary role. They stay until the poll after its end.
+  std::vector<DeferredCopy> deferred_copies_;
   TimePoint next_page_time_ = TimePoint::min();
   TimePoint next_poll_time_ = kNever;
 };

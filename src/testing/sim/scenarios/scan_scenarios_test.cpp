@@ -104,6 +104,20 @@ TEST_P(ScanScenarioTest, ResumedNodeGetsItsPrimariesBackDuringTheScan) {
   expect_exact_snapshot();
 }
 
+TEST_P(ScanScenarioTest, DeposedPrimaryKeepsAScanThatOpenedDuringItsPause) {
+  start_cluster();
+  suspend_node(kA);
+  open_scan();
+  read_some_pages();
+  // Its workers receive the copies before its control thread installs the view.
+  resume_nodes({kA});
+  get_simulation().pause_thread(get_control_endpoint(kA), 10ms);
+  wait_until("the return of the primaries", [&] { return has_primary(kA); });
+  read_some_pages();
+  crash_nodes(peers_);
+  expect_exact_snapshot();
+}
+
 TEST_P(ScanScenarioTest, ReplicaKeepsTheScanThroughASuspensionBeyondTheIdleTimeout) {
   options_.config.transaction.scan_idle_timeout = 1s;
   start_cluster();
