@@ -5,6 +5,7 @@
 #include "common/errors.h"
 #include "engine/program/staged_table_name.h"
 #include "engine/records/write_set.h"
+#include "protocol/version.h"
 
 namespace tessdb {
 namespace {
@@ -76,7 +77,7 @@ Result<std::shared_ptr<const BatchContents>> EpochMerger::merge_batch(const View
       }
     }
   }
-  return can_end_batch() ? finish_batch() : nullptr;
+  return can_end_batch() ? finish_batch(view) : nullptr;
 }
 
 std::shared_ptr<const BatchContents> EpochMerger::find_first_resume_point(const View& view) {
@@ -95,7 +96,7 @@ std::shared_ptr<const BatchContents> EpochMerger::find_first_resume_point(const 
   }
   set_merged_point(closed, merged_->catalog);
   last_change_epoch_ = closed;
-  return finish_batch();
+  return finish_batch(view);
 }
 
 Epoch EpochMerger::find_next_epoch(Epoch closed_epoch) const {
@@ -230,14 +231,16 @@ void EpochMerger::set_merged_point(Epoch epoch, Catalog catalog) {
   }
 }
 
-std::shared_ptr<const BatchContents> EpochMerger::finish_batch() {
+std::shared_ptr<const BatchContents> EpochMerger::finish_batch(const View& view) {
   position_ = merged_->epoch;
   has_hidden_change_ = has_clock_step_ = false;
   std::size_t staged_bytes = 0;
   for (const auto& [table, writes] : staged_writes_) {
     staged_bytes += sizeof(table) + sizeof(std::size_t) + writes.size();
   }
-  if (staged_bytes > 0 && staged_bytes <= kMaxResumedStagedBytes) {
+  // Before the finalization, a consumer may return to a library that cannot decode staged writes.
+  if (staged_bytes > 0 && staged_bytes <= kMaxResumedStagedBytes &&
+      view.active_version >= kVersion6) {
     resume_point_ = std::make_shared<const ResumePoint>(
         ResumePoint{merged_->epoch, merged_->marks, merged_->catalog, staged_writes_,
                     resume_point_->unstaged_epoch});

@@ -47,7 +47,7 @@ class EpochMerger {
   Status merge_epoch(Epoch epoch);
   void track_staged_tables(BatchStep& step);
   void set_merged_point(Epoch epoch, Catalog catalog);
-  std::shared_ptr<const BatchContents> finish_batch();
+  std::shared_ptr<const BatchContents> finish_batch(const View& view);
 
   std::shared_ptr<const SubscriptionIdentity> subscription_;
   std::vector<PartitionDecoder> decoders_;
