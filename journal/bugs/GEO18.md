@@ -10,4 +10,4 @@
   - Scanning the staged table when the cursor opens gives its rows only until the commit. Afterwards the state at that commit is gone, so the old log is still needed.
   - Aborting the transaction would break the promise that a subscription stops no commit.
 - **Cost:** while a table is staged, each batch copies up to 512 KiB, and each acknowledgement writes them.
-- **Tests:** the script of GEO18, and `test_open_truncate_retains_no_log_and_its_rows_appear_at_its_commit`.
+- **Tests:** `test_rows_in_a_staged_table_retain_no_log`, whose larger case is expected to fail, the script of GEO18, and `test_open_truncate_retains_no_log_and_its_rows_appear_at_its_commit`.

@@ -8,3 +8,4 @@
 - **Cost:** such a call reads one more partition. It is not compiled if the key depends on a row. Other statements take two more requests.
 - **Open:** a user who cannot write takes no lock, because it would let that user block writers.
 - **Tests:** `test_autocommit_statement_waits_for_an_advisory_lock`, `kb15_*.py`.
+- **Open again:** the locks of a statement after its first 4,096 ([CHK68](CHK68.md)).

@@ -10,3 +10,4 @@
   first, because that write runs before the main query here and its function must not see it.
 - **Cost:** a function with such a query whose call writes is not compiled, and a condition on such a subquery is checked in the gateway.
 - **Tests:** `test_calls_match_postgres[aggregated]`, `[filtered]` and `[deferred]`, `plp48_*.py`.
+- **Open again:** a `WITH` query that reads a table which its statement may write ([CHK65](CHK65.md)).

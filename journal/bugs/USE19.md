@@ -15,3 +15,4 @@
   those calls at its first Execute, and an unnamed one cannot continue (0A000).
 - **Tests:** `test_row_limit_stops_the_calls_of_a_query`, `test_named_portal_calls_a_writing_function_as_it_is_fetched`,
   `test_unnamed_portal_with_a_writing_function_continues`. `test_named_portal_evaluates_its_condition_as_it_is_fetched` is expected to fail.
+- **Open again:** a value with both a volatile call and a `STABLE` function that reads a table ([CHK64](CHK64.md)).

@@ -196,6 +196,34 @@ def test_open_truncate_retains_no_log_and_its_rows_appear_at_its_commit(start_st
     assert sorted(keys) == (list(range(12)) if ending == "COMMIT" else [])
 
 
+@pytest.mark.parametrize("row_count", [2, pytest.param(6, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="GEO18: a resume point holds at most 512 KiB of staged rows"))])
+def test_rows_in_a_staged_table_retain_no_log(start_stable_cluster, row_count):
+    cluster = start_stable_cluster(
+        SMALL_LOG_SETTINGS | {"durability.max_retained_log_bytes": "2MiB"})
+    with open_gateway(cluster) as gateway, psycopg.connect(gateway.get_connection_string(),
+                                                           autocommit=True) as session:
+        gateway.run_psql("CREATE TABLE tariff (id int PRIMARY KEY, body text)",
+                         "CREATE TABLE zone (id int PRIMARY KEY)",
+                         "CREATE TABLE note (id int PRIMARY KEY, body text)")
+        cluster.run_command("subscription", "create", "billing", "--tables", "tariff")
+        session.execute("BEGIN")
+        session.execute("TRUNCATE tariff")
+        for key in range(row_count):
+            session.execute("INSERT INTO tariff VALUES (%s, %s)", (key, "x" * 100_000))
+        session.execute("TRUNCATE zone")  # It writes the earlier rows to the staged table.
+        for key in range(16):
+            gateway.run_psql(f"INSERT INTO note VALUES ({key}, '{os.urandom(60_000).hex()}')",
+                             *[f"UPDATE note SET body = reverse(body) WHERE id = {key}"] * 2)
+            result = cluster.run_command("subscription", "read", "billing", check=False)
+            assert result.returncode == 0, result.stderr
+            cluster.wait_for_durable_epochs(4)
+        session.execute("COMMIT")
+    assert sorted(change["key"]["id"] for change in read_changes(cluster, "billing")
+                  if change["operation"] == "insert") == list(range(row_count))
+
+
 def test_stalled_subscription_fails_beyond_the_limit_and_commits_continue(start_stable_cluster):
     """Rehearses the runbook's TessdbSubscriptionFailed."""
     cluster = start_stable_cluster(
