@@ -7,6 +7,6 @@
   A thread of its own has the kernel's list, because files are opened and closed on any thread. The list and the marks are in locked shared pages, so neither the OOM killer nor swapping prevents the mark.
 - **Considered, not built:** a flag around each update of the mirror. The store of that flag can itself fault, and so set the change time; a kill at that moment would invalidate a good mirror.
   A checksum of the records would cost a second pass over the log, and a copy has a valid one. `pthread` robust mutexes must be released by their own thread.
-- **Limits:** the earlier rule applies where no page can be locked, and to a file that has [overflowed](KB1.md).
+- **Limits:** the earlier rule applies where no page can be locked. A file that has overflowed has [its own rule](CHK75.md).
 - **Cost:** one sleeping thread in each process, and one `mlock` for each new file.
 - **Tests:** `ExitMarkTest` and `PosixFileSystemTest.SharedMemoryRejectsARecentCopyFromBeforeTheEndOfItsWriter`. The script of KB2 passed, and was removed because it needs to finish within 250 ms.

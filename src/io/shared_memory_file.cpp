@@ -17,11 +17,15 @@ namespace {
 
 // Starts each file. The kernel sets the change time of a file at each write, and no program can
 // choose it. So a copy that is put back has a later one than its header allows.
+//
+// On a disk that time proves nothing, because a store can end after a stall of any length. There
+// the modification time of the empty file in /dev/shm repeats `nanoseconds`, which a copy lacks.
 struct WriterStamp {
   std::uint64_t inode = 0;       // 0 in /dev/shm while the OverflowDirectory has the contents.
   std::int64_t nanoseconds = 0;  // Since 1970. It never decreases, even if the clock is set back.
-  // A resize faults pages in, and each fault sets the change time. Under memory pressure that takes
-  // any time, and ends with the OOM killer.
+  // Set during each system call that changes the file in /dev/shm. A resize faults pages in, and
+  // each fault sets the change time. Under memory pressure that takes any time, and ends with the
+  // OOM killer.
   std::uint64_t is_resizing = 0;
   ExitMark exit_mark;
 };
@@ -50,15 +54,24 @@ Result<struct stat> read_attributes(const PosixFile& file) {
   return attributes;
 }
 
-Status check_stamp(PosixFile& file) {
+std::chrono::nanoseconds measure_delay(const WriterStamp& stamp, const timespec& time) {
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::nanoseconds(time.tv_nsec - stamp.nanoseconds);
+}
+
+// `file` has the contents. It is `memory_file` unless they have overflowed.
+Status check_stamp(PosixFile& file, const PosixFile& memory_file) {
   TESSDB_ASSIGN_OR_RETURN(stamp, read_stamp(file));
   TESSDB_ASSIGN_OR_RETURN(attributes, read_attributes(file));
-  const auto delay = std::chrono::seconds(attributes.st_ctim.tv_sec) +
-                     std::chrono::nanoseconds(attributes.st_ctim.tv_nsec - stamp.nanoseconds);
+  TESSDB_ASSIGN_OR_RETURN(memory_attributes, read_attributes(memory_file));
+  const auto delay = measure_delay(stamp, memory_attributes.st_ctim);
+  const bool has_later_stamp = &file != &memory_file && stamp.is_resizing == 0 &&
+                               measure_delay(stamp, memory_attributes.st_mtim).count() > 0;
   // Only the contents at the writer's end can have a change that it did not live to stamp.
   const bool may_lack_stamp = !is_armed_by_other_process(stamp.exit_mark) &&
                               (stamp.is_resizing != 0 || delay <= kMaxStampDelay);
-  if (stamp.inode == attributes.st_ino && (delay.count() <= 0 || may_lack_stamp)) {
+  if (stamp.inode == attributes.st_ino && !has_later_stamp &&
+      (delay.count() <= 0 || may_lack_stamp)) {
     return {};
   }
   spdlog::warn("ignoring {}: it is a copy, or was changed after its writer had ended",
@@ -66,7 +79,7 @@ Status check_stamp(PosixFile& file) {
   return make_error(ErrorCode::kCorruption, "{} is not as its writer left it", file.get_path());
 }
 
-// The stamp comes last, so a reader uses `target` only if it is whole.
+// The stamp comes last, so a reader uses `target` only if it is whole. Call finish_change next.
 Status copy_contents(PosixFile& source, PosixFile& target, const WriterStamp& previous) {
   TESSDB_ASSIGN_OR_RETURN(size, source.get_size());
   std::string buffer(std::min<std::uint64_t>(size, kMiB), '\0');
@@ -76,7 +89,7 @@ Status copy_contents(PosixFile& source, PosixFile& target, const WriterStamp& pr
   }
   TESSDB_ASSIGN_OR_RETURN(attributes, read_attributes(target));
   const WriterStamp stamp{attributes.st_ino, std::max(previous.nanoseconds, read_stamp_time()),
-                          previous.is_resizing};
+                          /*is_resizing=*/1};
   std::array<char, kStampBytes> bytes{};
   std::memcpy(bytes.data(), &stamp, sizeof(stamp));
   return target.write_at(0, {bytes.data(), bytes.size()});
@@ -104,7 +117,7 @@ class SharedMemoryFile final : public File {
       }
     }
     if (flags == O_RDONLY) {
-      return check_stamp(get_file());
+      return check_stamp(get_file(), *memory_file_);
     }
     is_writer_ = (flags & O_CREAT) != 0;
     overflow_->add_writers(is_writer_ && overflow_file_ ? 1 : 0);
@@ -112,7 +125,11 @@ class SharedMemoryFile final : public File {
     if (!overflow_file_) {
       get_stamp().inode = inode_;
     }
-    update_stamp();
+    if (is_writer_) {
+      finish_change();
+    } else {
+      begin_change();  // The caller renames the file, and then calls sync.
+    }
     return {};
   }
 
@@ -130,11 +147,12 @@ class SharedMemoryFile final : public File {
     if (mapping_.empty()) {
       return {};
     }
-    update_stamp();
+    finish_change();
     if (overflow_file_ && is_writer_ && get_stamp().nanoseconds >= return_check_time_)
         [[unlikely]] {
       return_check_time_ = get_stamp().nanoseconds + kReturnCheckInterval.count();
       return_to_memory();
+      finish_change();
     }
     return {};
   }
@@ -147,13 +165,8 @@ class SharedMemoryFile final : public File {
     // stops the page faults of all threads and interrupts their CPUs (journal/disk_limit.md).
     constexpr std::size_t kMinMappingBytes = 128 * kMiB;
     const std::size_t file_bytes = kStampBytes + size;
-    TESSDB_RETURN_IF_ERROR(change_file([&] {
-      get_stamp().is_resizing = 1;
-      Status status = map_file(file_bytes, std::max(2 * file_bytes, kMinMappingBytes));
-      update_stamp();
-      get_stamp().is_resizing = 0;
-      return status;
-    }));
+    TESSDB_RETURN_IF_ERROR(change_file(
+        [&] { return map_file(file_bytes, std::max(2 * file_bytes, kMinMappingBytes)); }));
     return mapping_.subspan(kStampBytes, size);
   }
 
@@ -166,16 +179,51 @@ class SharedMemoryFile final : public File {
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
 
-  // Calls `change` between two stamps, so that the first covers a kill before the second.
+  // Until finish_change, a reader accepts any times of the file in /dev/shm.
+  void begin_change() {
+    get_stamp().is_resizing = 1;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
+
+  void finish_change() {
+    update_stamp();
+    if (overflow_file_) [[unlikely]] {
+      publish_stamp();
+    }
+    get_stamp().is_resizing = 0;
+  }
+
+  // Sets the modification time in /dev/shm, and with it the change time. So the stamp must be
+  // recent, although its store may have waited for the disk.
+  void publish_stamp() {
+    const auto is_recent = [&] {
+      return read_stamp_time() - get_stamp().nanoseconds <= kMaxStampDelay.count() / 2;
+    };
+    while (true) {
+      const std::int64_t time = get_stamp().nanoseconds;
+      const std::array<timespec, 2> times{
+          {{0, UTIME_OMIT}, {time / std::nano::den, time % std::nano::den}}};
+      if (is_recent()) {
+        futimens(memory_file_->get_descriptor(), times.data());  // An error rejects no contents.
+        if (is_recent()) {
+          return;
+        }
+      }
+      update_stamp();
+    }
+  }
+
   Status change_file(const auto& change) {
     if (mapping_.empty()) {
       return make_error(ErrorCode::kIoError, "{} is open only for reading",
                         memory_file_->get_path());
     }
     return retry_in_overflow([&] {
-      update_stamp();
+      if (!overflow_file_) {
+        begin_change();
+      }
       Status status = change();
-      update_stamp();
+      finish_change();
       return status;
     });
   }
@@ -212,6 +260,7 @@ class SharedMemoryFile final : public File {
         space.f_bavail * space.f_frsize < 2 * used_bytes_ + kMiB) {
       return;
     }
+    begin_change();
     if (!copy_contents(*overflow_file_, *memory_file_, get_stamp()).is_ok()) {
       std::ignore = memory_file_->truncate(0);  // It has no stamp either way.
       return;
@@ -219,6 +268,7 @@ class SharedMemoryFile final : public File {
     overflow_file_.reset();
     overflow_->add_writers(-1);
     remap_file();
+    populate_pages(0, used_bytes_);
     overflow_->remove_file(inode_);
   }
 
@@ -231,8 +281,13 @@ class SharedMemoryFile final : public File {
     const void* address = mmap(mapping_.data(), mapping_.size(), PROT_READ | PROT_WRITE,
                                MAP_SHARED | MAP_FIXED, get_file().get_descriptor(), 0);
     TESSDB_CHECK(address != MAP_FAILED, "{}", make_system_error("map", get_file().get_path()));
-    update_stamp();
     arm_stamp();
+  }
+
+  // One call is cheaper than a fault for each page, which is the fallback and sets the change time.
+  void populate_pages(std::size_t begin, std::size_t end) {
+    begin -= begin % sysconf(_SC_PAGESIZE);
+    madvise(mapping_.data() + begin, end - begin, MADV_POPULATE_WRITE);
   }
 
   // On a disk, the kernel's store at the exit could fault, and so set the change time.
@@ -259,7 +314,8 @@ class SharedMemoryFile final : public File {
         return make_system_error("reserve space for", file.get_path());
       }
     }
-    if (size > mapping_.size()) {
+    const bool needs_mapping = size > mapping_.size();
+    if (needs_mapping) {
       void* address =
           mmap(nullptr, address_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
       if (address == MAP_FAILED) {
@@ -272,9 +328,7 @@ class SharedMemoryFile final : public File {
     if (size < used_bytes_) {
       std::ignore = file.truncate(size);  // After an error, the file only keeps unused space.
     } else {
-      // One call is cheaper than a fault for each page, which is the fallback.
-      const std::size_t offset = used_bytes_ - used_bytes_ % sysconf(_SC_PAGESIZE);
-      madvise(mapping_.data() + offset, size - offset, MADV_POPULATE_WRITE);
+      populate_pages(needs_mapping ? 0 : used_bytes_, size);
     }
     used_bytes_ = size;
     return {};

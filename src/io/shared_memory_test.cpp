@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 
 #include <fstream>
@@ -16,6 +17,7 @@ namespace {
 
 class FullSharedMemoryTest : public testing::Test, protected TestCredentials {
  protected:
+  static constexpr std::ptrdiff_t kHeaderBytes = 64;
   static constexpr const char* kFillerPath = "/dev/shm/other_program";
 
   // Calls `test` on a thread that has a /dev/shm of its own.
@@ -58,6 +60,14 @@ class FullSharedMemoryTest : public testing::Test, protected TestCredentials {
     EXPECT_TRUE((*file)->write_at(0, contents).is_ok());
     EXPECT_TRUE(get_memory().rename_file("partial", name).is_ok());
   }
+  std::string find_overflow_path() {
+    return std::filesystem::directory_iterator(get_path("data/shm_overflow"))->path();
+  }
+  static std::string find_memory_path() {
+    return std::ranges::max(*list_regular_files("/dev/shm")).insert(0, "/dev/shm/");
+  }
+  // Outlasts the tolerance of the change time.
+  static void exceed_stamp_delay() { std::this_thread::sleep_for(std::chrono::milliseconds(300)); }
   std::size_t count_overflow_files() {
     return list_regular_files(get_path("data/shm_overflow"))->size();
   }
@@ -107,6 +117,54 @@ TEST_F(FullSharedMemoryTest, MappingGrowsAndReturnsWhenThereIsRoom) {
     memory->back() = 'c';
     EXPECT_TRUE(file->sync().is_ok());
     EXPECT_TRUE(read_contents("mapped") == "ab" + std::string(kMiB - 3, '\0') + "c");
+  });
+}
+
+// The kernel finishes the fault of a store after a stall of the disk, even if the writer was
+// killed.
+TEST_F(FullSharedMemoryTest, ContentsSurviveAStoreThatEndsLongAfterTheLastStamp) {
+  run_with_private_memory([&] {
+    fill_memory();
+    const auto file = *get_memory().open_file("mapped", {.create = true});
+    const std::span<char> memory = *file->resize_mapping(kMiB);
+    memory.front() = 'a';
+    ASSERT_TRUE(file->sync().is_ok());
+    exceed_stamp_delay();
+    // After the writeback of its page, a store faults and so sets the change time.
+    ASSERT_EQ(msync(memory.data() - kHeaderBytes, kMiB, MS_SYNC), 0);
+    memory[1] = 'b';
+    restart_process();
+    EXPECT_EQ(read_contents("mapped").substr(0, 2), "ab");
+  });
+}
+
+// A container runtime can do that to a volume at each start.
+TEST_F(FullSharedMemoryTest, ContentsSurviveAChangeOfTheirPermissions) {
+  run_with_private_memory([&] {
+    fill_memory();
+    replace_contents("votes", "first");
+    exceed_stamp_delay();
+    ASSERT_EQ(chmod(find_overflow_path().c_str(), S_IRUSR | S_IWUSR | S_IRGRP), 0);
+    restart_process();
+    EXPECT_EQ(read_contents("votes"), "first");
+  });
+}
+
+TEST_F(FullSharedMemoryTest, EarlierContentsAreRejected) {
+  namespace fs = std::filesystem;
+  run_with_private_memory([&] {
+    fill_memory();
+    auto file = *get_memory().open_file("tail", {.create = true});
+    ASSERT_TRUE(file->write_at(0, "old").is_ok());
+    fs::copy_file(find_overflow_path(), get_path("copy"));
+    const fs::file_time_type write_time = fs::last_write_time(find_memory_path());
+    ASSERT_TRUE(file->write_at(0, "new").is_ok());
+    file.reset();
+    fs::copy_file(get_path("copy"), find_overflow_path(), fs::copy_options::overwrite_existing);
+    EXPECT_EQ(get_memory().open_file("tail", {}).get_code(), ErrorCode::kCorruption);
+    exceed_stamp_delay();
+    fs::last_write_time(find_memory_path(), write_time);  // That file is restored too.
+    EXPECT_EQ(get_memory().open_file("tail", {}).get_code(), ErrorCode::kCorruption);
   });
 }
 
