@@ -20,7 +20,8 @@
   that disk left the cluster waiting. The only witness of a group with one counted disk is no longer skipped. Several witnesses are a whole group, whose own log needs one
   of their disks anyway, and a view replaces them after `disk_timeout`.
 - **Its cost:** while a rack of two is absent, or a node of a cluster of two, a slow disk of the arbitrator delays durable epochs, and a failed one stops writes after `max_durable_lag`.
-  Before, they stopped only when the arbitrator's memory was full. Nothing changes with two live replicas.
+  Before, they stopped only when the arbitrator's memory was full. Nothing changes with two counted disks.
+  An excluded disk also makes the arbitrator the second one. If its disk stalls too, durable epochs wait for `disk_timeout`, after which a view releases it, and no write is refused.
 - **Considered, not built:** adding the nodes of the remaining rack as witnesses beside the arbitrator would keep both promises, but every rule of the witness planner assumes whole sets.
 - **Its tests:** the script of MEMB40, and `WitnessFileScenarioTest.StalledArbitratorHasEveryDurableEpochOfALostLastDisk`. Three scenarios of that class required the skip. They still do with three
-  replicas, and require the wait with two.
+  replicas, and require the wait with two. `StalledSecondDiskWithoutAReplacementStopsWritesUntilItRecovers` and `ExcludedDiskAlsoMakesTheArbitratorTheSecondDisk` check the cost.

@@ -105,6 +105,21 @@ class WitnessFileScenarioTest : public ScenarioTest {
   // Otherwise the only witness has the second disk, for which the durable epoch must wait.
   [[nodiscard]] static bool has_second_live_disk() { return GetParam() > 2; }
 
+  // Stalls the witness files of the arbitrator for 8 s. The durable epoch waits for
+  // `second_disk_stall` if they are the second disk, and otherwise for half of disk_timeout.
+  void expect_durable_stall_by_arbitrator(Duration second_disk_stall) {
+    const auto& settings = options_.config.durability;
+    const Duration expected_stall =
+        has_second_live_disk() ? settings.disk_timeout / 2 : second_disk_stall;
+    get_simulation().pause_thread({kArbitratorId, kWitnessStoreActor}, 8s);
+    const Duration stall = measure_durable_stall(10s);
+    EXPECT_GE(stall, expected_stall - 400ms);
+    EXPECT_LE(stall, expected_stall + 400ms);
+    EXPECT_EQ(get_counter("write_refusal_periods_total") > 0,
+              expected_stall > settings.max_durable_lag);
+    commit_durable_write();
+  }
+
   std::optional<WitnessedLogCheck> log_check_;
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, WitnessFileScenarioTest, testing::Values(2, 3),
@@ -246,14 +261,35 @@ TEST_P(WitnessFileScenarioTest, PromotionUsesTheLogOfARestartedArbitratorThatIsA
 TEST_P(WitnessFileScenarioTest, StalledWitnessFilesDelayDurableEpochsForHalfTheDiskTimeout) {
   start_cluster_without_a(2);
   for (const NodeId node : cluster_->list_processes()) {
-    if (node != kArbitratorId || has_second_live_disk()) {
-      get_simulation().pause_thread({node, kWitnessStoreActor}, 8s);
-    }
+    get_simulation().pause_thread({node, kWitnessStoreActor}, 8s);
   }
+  // The arbitrator replaces the stalled group. As the second disk it is not skipped, so that wait
+  // ends when a view replaces it too.
+  const bool is_second_disk = !has_second_live_disk();
+  const Duration timeout = options_.config.durability.disk_timeout;
   const Duration stall = measure_durable_stall(10s);
-  EXPECT_GE(stall, options_.config.durability.disk_timeout / 4);
-  EXPECT_LE(stall, options_.config.durability.disk_timeout / 2 + 100ms);
+  EXPECT_GE(stall, is_second_disk ? timeout * 3 / 4 : timeout / 4);
+  EXPECT_LE(stall, (is_second_disk ? timeout : timeout / 2) + 100ms);
   EXPECT_EQ(get_counter("write_refusal_periods_total"), 0);
+  commit_durable_write();
+}
+
+TEST_P(WitnessFileScenarioTest, StalledSecondDiskWithoutAReplacementStopsWritesUntilItRecovers) {
+  start_cluster_without_a(1);
+  expect_durable_stall_by_arbitrator(/*second_disk_stall=*/8s);
+}
+
+TEST_P(WitnessFileScenarioTest, ExcludedDiskAlsoMakesTheArbitratorTheSecondDisk) {
+  options_.shape.group_count = 1;
+  options_.config.durability.disk_backlog_bytes = 1 * kKiB;
+  start_cluster();
+  stall_disks({kA}, 30s);
+  wait_until("the witness", [&] { return get_view().get_group(kA).is_witnessed_by_arbitrator(); });
+  run_for(1500ms);  // The client learns the view.
+  ASSERT_TRUE(is_live(kA) && has_bad_disk(kA));
+  // With two live replicas, a view can release that witness.
+  expect_durable_stall_by_arbitrator(options_.config.durability.disk_timeout);
+  stall_disks({kA}, 0s);
 }
 
 TEST_P(WitnessFileScenarioTest, FullWitnessDiskDelaysDurableEpochsOnlyIfItIsTheSecondDisk) {
