@@ -20,12 +20,13 @@ and it then grows by 0.5% in each period, and faster with time.
 
 | User | One window for each | Sample | Tolerance |
 |---|---|---|---|
-| `LearnerLink`: copies and backlogs | Worker and learner | The stream's acknowledgements | 3 × `copy_latency_budget` |
+| `LearnerLink`: backlogs | Worker and learner | The stream's acknowledgements | 3 × `copy_latency_budget` |
 | `PieceScheduler` (the window only) | Worker | Receipts | 0.5 to 8 × `copy_latency_budget` |
 | `LinkWindow`: bulk loads | Loader and node | A request to the control thread after each batch | 6 ms |
 
 A learner may also have the uncommitted records in flight. So it keeps pace with the commits at any window, and `CatchUpThrottle` still sees a link that the log alone saturates.
-`CopyPacer` stays, because only the latency of commits shows a copy's cost in CPU time.
+Copies follow only `CopyPacer`, which now uses `QueueDetector` and `PauseMeter`. `PacingExemption` ends the pacing of a backlog or a load on a link that proves fast, or whose delays do not follow the rate.
+The first versions paced copies too, and on all links. The sections below show why that was undone.
 
 ## Options
 
@@ -81,7 +82,9 @@ when a queue starts at less than half of the rate of an earlier one. In the mode
 20 MB/s and the load's rate is saturated as in 0.5.0. The sample of `LoadWindow` is a read again for all tables. At a load average of 88, a burst of delays then exempted a slow link after 12 s, and the outage of OVL3 followed. So
 after eight queues at a similar rate, an exemption needs 5 s of other delays.
 
-**It took slowly varying delays for queues** ([CHK80](bugs/CHK80.md)). The model had only jitter that is independent for each packet. The figures for *Copy* above are from before that fix.
+**It took slowly varying delays for queues** ([CHK80](bugs/CHK80.md)). The model had only jitter that is independent for each packet. On 24 real machines, a copy of 7 GB had not ended after 180 s, against 48 s in 0.5.0. A tolerance that learns the jitter (cfb7b352) passed the local cases, but left half of
+the rate unused in the model, and lost the gain for *Copy*. So copies no longer use the window, and backlogs got the exemption of the loader, which also replaces their tolerance for pauses (a return after 20 s takes 2.2 s).
+**The lesson: a delay of a few milliseconds shows a queue only on a quiet, slow link.** The figures for *Copy* above and for rejoins below are from before this.
 
 ## Cost
 
@@ -94,7 +97,7 @@ after eight queues at a similar rate, an exemption needs 5 s of other delays.
 | Rejoin from that host | 3.9 | 4.2 |
 | Load and rejoin beside 16 busy loops | 4.3 and 1.6 | 4.2 and 1.6 |
 
-Each table's load starts with about 0.2 s of small batches. A transfer that the link limits gets about 85% of its spare rate, and half in the model with jitter. A delay of another cause above 60 ms holds it at 4 KiB in each round trip for 2 s.
+Each table's load starts with about 0.2 s of small batches. A backlog or load that a slow link limits gets about 85% of its spare rate.
 
 ## What remains
 

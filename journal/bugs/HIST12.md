@@ -18,7 +18,6 @@
 - **After the first fix:** on a busy machine, the tester of this fix (a model) saw 1,495 to 3,758 errors in 5 of 15 returns, and none in 8 with a copy
   of 256 KiB/s. Suspected: with under a fifth of the link left beside the three logs, a queue that has formed does not drain.
 - **Second attempt:** the copy and the learner's backlog follow the queue of the link itself, from 3 ms on ([transfer_windows.md](../transfer_windows.md)). The p99 during the copy fell from 48 to under 20 ms, and the test
-  passed 5 of 5 runs. But that control took jitter for a queue ([CHK80](CHK80.md)). Since it ignores delays that persist at its smallest window, it also ignores the bursts of the requests on so full a link: the p50 is
-  6 to 21 ms and the p99 53 to 96 ms, without an error in two returns at a load average above 100.
-- **Still open:** `test_requests_succeed_during_copy_on_slow_link` stays expected to fail. The next thing to try is to undo the higher tolerance if it has not raised the delivered rate severalfold. At 5,400 tx/s the three logs
+  passed 5 of 5 runs. But that control took jitter for a queue ([CHK80](CHK80.md)). It was undone for copies.
+- **Still open:** `test_requests_succeed_during_copy_on_slow_link` stays expected to fail. At the smallest window, the bursts of the requests on so full a link look like jitter. The next thing to try is to keep a higher tolerance only if it raises the delivered rate severalfold. At 5,400 tx/s the three logs
   alone fill the link, and no pacing helps.

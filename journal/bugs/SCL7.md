@@ -8,7 +8,7 @@
   | Cause | Fix | Test |
   |---|---|---|
   | The source took its own pauses for a queue, and halved the rate down to 128 KiB/s | A queue must last three round trips ([transfer_windows.md](../transfer_windows.md)) | `CopyPacerTest.PausesOfTheWorkerKeepTheMinimumRate` |
-  | The requests of each pause then queue on the link | The source tolerates more delay by the share of its pauses | `PauseMeterTest`, `TransferWindowTest.ExtraToleranceOutlastsTheQueueAfterEachPause` |
+  | The requests of each pause then queue on the link | The source tolerates more delay by the share of its pauses | `PauseMeterTest` |
   | Jitter kept the window for witness pieces at one piece, so fetches fell behind | The same detection, and a tolerance that follows the jitter | `TransferWindowTest.JitterDoesNotCloseTheWindow` |
   | One slow sample of 5 s replaced a fetch by a copy of any size | The sample lasts half as long as a copy at the minimum rate, if that is longer | `SlowFetchContinuesIfACopyMayTakeLonger` |
   | A copy was dropped after 1 s without a commit | The timeout grows by half of the time that the replica has spent copying, up to `max_durable_lag` | `LongCopySurvivesAPauseOfItsSource` |

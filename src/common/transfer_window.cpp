@@ -13,8 +13,6 @@ constexpr double kGrowthPeriodCount = 32;
 // A queue leaves this share of the window that just fits the tolerance.
 constexpr double kDrainFactor = 0.7;
 constexpr double kMinWindowFactor = 0.5;
-constexpr double kMaxQueueSizeRatio = 3;
-constexpr double kPeakDecay = 0.9;  // With each queue.
 // The bursts of other traffic on a busy link queue for a smaller share of the time.
 constexpr double kMaxBlockedShare = 2.0 / 3;
 constexpr Duration kToleranceInterval = 2s;
@@ -34,35 +32,23 @@ void TransferWindow::record_answer(const Answer& answer, TimePoint now) {
   const Duration delay = now - answer.send_time;
   base_delay_ = answer.base_delay;
   update_tolerance(delay, now);
-  const bool is_late = delay > get_max_delay();
+  const bool is_late = delay > get_period();
   const bool had_queue = queue_detector_.has_queue();
   const bool is_new_round = queue_detector_.record_answer(is_late, answer.send_time, now);
   if (!is_late) {
-    grow_window(answer, delay);
+    grow_window(answer);
   } else if (is_new_round && queue_detector_.has_queue()) {
-    // A slow start overshoots, so its size and delay say little.
-    const bool is_after_slow_start = slow_start_end_size_ == std::numeric_limits<double>::max();
-    const double previous_size = size_;
     shrink_window(delay, had_queue);
-    if (!is_after_slow_start) {
-      peak_queue_delay_ = std::max(peak_queue_delay_, delay - base_delay_);
-      detect_jitter(previous_size, !had_queue, now);
-    }
   }
 }
 
-void TransferWindow::grow_window(const Answer& answer, Duration delay) {
+void TransferWindow::grow_window(const Answer& answer) {
   // An unused window would allow a burst.
   if (!is_rate_limiting_ && 2 * answer.sent_bytes < get_size()) {
     return;
   }
   const double period_count =
       std::min(static_cast<double>(answer.acked_bytes) / size_, options_.max_windows_per_message);
-  // Twice the queue would be tolerated too.
-  if (2 * std::max(delay, get_period()) < get_max_delay()) {
-    size_ *= 1 + period_count;
-    return;
-  }
   if (size_ < slow_start_end_size_) {
     // The growth in a given time is the same at any distance, up to a doubling in each period.
     const double growth =
@@ -78,40 +64,20 @@ void TransferWindow::grow_window(const Answer& answer, Duration delay) {
 }
 
 void TransferWindow::shrink_window(Duration delay, bool had_queue) {
-  size_ = std::max(size_ * std::max(kDrainFactor * get_max_delay() / delay, kMinWindowFactor),
+  size_ = std::max(size_ * std::max(kDrainFactor * get_period() / delay, kMinWindowFactor),
                    static_cast<double>(options_.min_bytes));
   growth_period_count_ = 0;
   // If this does not end the queue, other traffic has caused it, and may end soon.
-  if (!had_queue || slow_start_end_size_ == std::numeric_limits<double>::max()) {
+  if (!had_queue) {
     slow_start_end_size_ = size_;
   }
 }
 
-// The queues of a saturated link all start at about the same rate, and end well above the minimum.
-void TransferWindow::detect_jitter(double previous_size, bool is_new_queue, TimePoint now) {
-  const bool is_jitter = get_size() <= options_.min_bytes ||
-                         (is_new_queue && kMaxQueueSizeRatio * previous_size < peak_queue_size_);
-  if (is_jitter && jitter_ < options_.max_jitter) {
-    jitter_ = std::clamp(peak_queue_delay_ * 3 / 2, jitter_, options_.max_jitter);
-    jitter_end_time_ = now + kToleranceDuration;
-    slow_start_end_size_ = std::numeric_limits<double>::max();
-    peak_queue_size_ = 0;
-    peak_queue_delay_ = {};
-  } else if (is_new_queue) {
-    peak_queue_size_ = std::max(kPeakDecay * peak_queue_size_, previous_size);
-    peak_queue_delay_ = std::chrono::duration_cast<Duration>(kPeakDecay * peak_queue_delay_);
-  }
-}
-
 void TransferWindow::update_tolerance(Duration delay, TimePoint now) {
-  if (now >= jitter_end_time_) {
-    jitter_ /= 2;
-    jitter_end_time_ = now + kToleranceDuration;
-  }
   const Duration elapsed =
       std::min(now - std::exchange(last_answer_time_, now), kToleranceInterval / 10);
   observed_time_ += elapsed;
-  if (queue_detector_.has_queue() && get_size() <= options_.min_bytes && delay > get_max_delay()) {
+  if (queue_detector_.has_queue() && is_at_minimum() && delay > get_period()) {
     blocked_time_ += elapsed;
     min_blocked_delay_ = std::min(min_blocked_delay_, delay);
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <limits>
 
 #include "common/queue_detector.h"
@@ -23,7 +22,6 @@ class TransferWindow {
     std::uint64_t initial_bytes = 0;
     Duration min_tolerance{};
     Duration max_tolerance{};
-    Duration max_jitter{};    // The longest varying delay that the window learns to ignore.
     double max_growth = 0.2;  // Relative, in one period without distance.
     double max_windows_per_message = 1;
   };
@@ -37,26 +35,20 @@ class TransferWindow {
 
   explicit TransferWindow(const Options& options) : options_(options) {}
 
-  // Sets a delay of a known other cause, which is tolerated in addition. It slows no pacing.
-  void set_extra_tolerance(Duration tolerance) { extra_tolerance_ = tolerance; }
   // Advances get_send_time.
   void record_message(std::uint64_t byte_count, TimePoint now);
   void record_answer(const Answer& answer, TimePoint now);
 
   [[nodiscard]] std::uint64_t get_size() const { return static_cast<std::uint64_t>(size_); }
   [[nodiscard]] bool is_last_answer_late() const { return queue_detector_.is_last_answer_late(); }
+  [[nodiscard]] bool is_at_minimum() const { return get_size() <= options_.min_bytes; }
   // Returns the earliest time of the next message.
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
 
  private:
   [[nodiscard]] Duration get_period() const { return base_delay_ + tolerance_; }
-  [[nodiscard]] Duration get_max_delay() const {
-    return get_period() + std::max(extra_tolerance_, jitter_);
-  }
-  void grow_window(const Answer& answer, Duration delay);
+  void grow_window(const Answer& answer);
   void shrink_window(Duration delay, bool had_queue);
-  // Call it when a queue shrinks the window from `previous_size`.
-  void detect_jitter(double previous_size, bool is_new_queue, TimePoint now);
   void update_tolerance(Duration delay, TimePoint now);
 
   Options options_;
@@ -69,11 +61,6 @@ class TransferWindow {
   QueueDetector queue_detector_;
   Duration base_delay_{};
   Duration tolerance_ = options_.min_tolerance;
-  Duration extra_tolerance_{};
-  Duration jitter_{};
-  TimePoint jitter_end_time_;
-  Duration peak_queue_delay_{};  // Of the recent queues.
-  double peak_queue_size_ = 0;   // Of the window at their start.
   TimePoint tolerance_end_time_;
   TimePoint last_answer_time_;
   // The time of the current interval, and the part of it with a queue at the smallest window.

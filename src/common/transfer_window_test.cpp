@@ -24,7 +24,7 @@ class TransferWindowTest : public testing::Test {
     TimePoint answer_time;
   };
   struct Sender {
-    TransferWindow window{{kMinBytes, 8 * kMinBytes, kTolerance, 10s, 60ms}};
+    TransferWindow window{{kMinBytes, 8 * kMinBytes, kTolerance, 10s}};
     std::deque<Packet> packets;
     std::uint64_t sent_bytes = 0;
     Duration base_delay = Duration::max();
@@ -106,9 +106,7 @@ TEST_F(TransferWindowTest, SendersThatStartBehindAQueueDoNotLengthenIt) {
   EXPECT_LT(queue_time_, 20s / 3.0);
 }
 
-// At the smallest window, the bursts of that traffic look like jitter.
-TEST_F(TransferWindowTest, YieldsToOtherTrafficUnlessItIgnoresJitter) {
-  senders_.front().window = TransferWindow({kMinBytes, 8 * kMinBytes, kTolerance, 10s});
+TEST_F(TransferWindowTest, YieldsToOtherTraffic) {
   time_per_byte_ = 80ns;
   draw_foreign_time_ = [&] { return draw_fraction() < 0.08 ? 10 * kStep : 0ns; };
   EXPECT_GT(run_transfer(20s), 0.12);
@@ -120,16 +118,6 @@ TEST_F(TransferWindowTest, PausesCostOnlyTheirOwnTime) {
   EXPECT_GT(run_transfer(5s), 0.24);
 }
 
-TEST_F(TransferWindowTest, ExtraToleranceOutlastsTheQueueAfterEachPause) {
-  const auto get_phase = [&] { return now_.time_since_epoch() % 150ms; };
-  is_paused_ = [&] { return get_phase() >= 40ms; };
-  draw_foreign_time_ = [&] { return get_phase() == 0ms ? 30ms : 0ms; };
-  senders_.front().window.set_extra_tolerance(44ms);
-  run_transfer(2s);
-  EXPECT_GT(run_transfer(6s), 0.15);
-  EXPECT_LT(max_queue_delay_, 150ms);
-}
-
 // The median round trip is 2 ms, and the 99th percentile over 20 ms.
 TEST_F(TransferWindowTest, JitterDoesNotCloseTheWindow) {
   draw_round_trip_ = [&] {
@@ -138,18 +126,6 @@ TEST_F(TransferWindowTest, JitterDoesNotCloseTheWindow) {
     return 400us + std::chrono::duration_cast<Duration>(limit * draw_fraction());
   };
   EXPECT_GT(run_transfer(10s), 0.45);
-}
-
-TEST_F(TransferWindowTest, SlowlyVaryingDelayDoesNotCloseTheWindow) {
-  for (const Duration max_delay : {8ms, 16ms, 40ms}) {
-    senders_ = std::deque<Sender>(1);
-    draw_round_trip_ = [&] {
-      std::mt19937_64 random(now_.time_since_epoch() / 50ms);
-      return max_delay / 4 + max_delay * static_cast<int>(random() % 75) / 100;
-    };
-    run_transfer(2s);
-    EXPECT_GT(run_transfer(20s), 0.7) << max_delay / 1ms;
-  }
 }
 
 TEST_F(TransferWindowTest, DistanceCostsLittleThroughput) {

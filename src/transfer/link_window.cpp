@@ -11,9 +11,6 @@ namespace {
 
 // Twice the tolerance stays below min_suspicion_timeout, and fits into a short queue.
 constexpr Duration kLinkTolerance = 6ms;
-// The windows of all loaders together at 20 MB/s. On faster links, the latency of heartbeats says
-// more about the load of the hosts than about a queue.
-constexpr std::uint64_t kFastLinkWindowSize = 128 * kKiB;
 // A queue grows gradually, so answers that stop without a late one before indicate a pause. The
 // link then has room for further batches.
 constexpr std::uint64_t kMaxWindowCount = 4;
@@ -32,26 +29,6 @@ TransferWindow::Options LinkWindow::get_options() const {
           .max_windows_per_message = static_cast<double>(loader_count_)};
 }
 
-// The queues of a slow link all start at about the same rate. After many of them, a short period of
-// other delays must not end the pacing.
-void LinkWindow::update_exemption(Link& link, std::uint64_t previous_size, TimePoint now) const {
-  constexpr std::uint32_t kSlowLinkQueueCount = 8;
-  constexpr Duration kMaxForeignDelayDuration = 5s;
-  const std::uint64_t size = link.window.get_size();
-  bool has_foreign_delay = size <= get_options().min_bytes;
-  if (size < previous_size && !std::exchange(link.is_shrinking, true) && ++link.queue_count > 1) {
-    link.max_queue_size = std::max(link.max_queue_size, previous_size);
-    has_foreign_delay |= 2 * previous_size < link.max_queue_size;
-  }
-  link.is_shrinking &= link.window.is_last_answer_late();
-  if (link.queue_count <= kSlowLinkQueueCount || 3 * size >= link.max_queue_size) {
-    link.usual_size_time = now;
-  }
-  link.is_exempt = size * loader_count_ >= kFastLinkWindowSize ||
-                   (has_foreign_delay && (link.queue_count <= kSlowLinkQueueCount ||
-                                          now - link.usual_size_time > kMaxForeignDelayDuration));
-}
-
 void LinkWindow::record_batch(std::size_t batch_size, TimePoint now) {
   total_size_ += batch_size;
   for (auto& [node, link] : links_) {
@@ -62,7 +39,7 @@ void LinkWindow::record_batch(std::size_t batch_size, TimePoint now) {
 }
 
 std::optional<LinkWindow::Probe> LinkWindow::start_probe(TimePoint now) {
-  const auto is_exempt = [](const auto& entry) { return entry.second.is_exempt; };
+  const auto is_exempt = [](const auto& entry) { return entry.second.exemption.is_exempt(); };
   if (probed_size_ == total_size_ || (!links_.empty() && std::ranges::all_of(links_, is_exempt))) {
     return std::nullopt;
   }
@@ -75,16 +52,17 @@ std::optional<LinkWindow::Probe> LinkWindow::start_probe(TimePoint now) {
 
 void LinkWindow::record_answer(NodeId node, const Probe& probe, Duration busy_time, TimePoint now) {
   awaits_first_answer_ = false;
-  Link& link = links_.try_emplace(node, Link{TransferWindow(get_options())}).first->second;
+  Link& link =
+      links_.try_emplace(node, Link{TransferWindow(get_options()), PacingExemption(loader_count_)})
+          .first->second;
   link.base_delay = std::min(link.base_delay, now - probe.send_time);
-  if (busy_time < kLinkTolerance / 2 && !link.is_exempt) {
-    const std::uint64_t previous_size = link.window.get_size();
-    link.window.record_answer({.send_time = probe.send_time,
-                               .base_delay = link.base_delay,
-                               .acked_bytes = probe.new_size,
-                               .sent_bytes = total_size_ - probe.total_size + probe.new_size},
-                              now);
-    update_exemption(link, previous_size, now);
+  if (busy_time < kLinkTolerance / 2) {
+    link.exemption.record_answer(link.window,
+                                 {.send_time = probe.send_time,
+                                  .base_delay = link.base_delay,
+                                  .acked_bytes = probe.new_size,
+                                  .sent_bytes = total_size_ - probe.total_size + probe.new_size},
+                                 now);
   }
   link.answered_size = probe.total_size;
   link.deadline = probe.total_size < probed_size_ ? now + kProbeTimeout : kNever;

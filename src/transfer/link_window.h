@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "common/transfer_window.h"
+#include "common/pacing_exemption.h"
 #include "tessdb/ids.h"
 
 namespace tessdb::transfer {
@@ -13,8 +13,7 @@ namespace tessdb::transfer {
 // a batch cannot show so short a queue, because it includes the wait for the workers. So a probe of
 // each node's control thread follows each batch, which counts as in flight until the answer.
 //
-// Only slow links are paced. A node sets no limit once its link has proved fast, or its delays have
-// proved independent of the rate, as on a host that lacks CPU time. Nor does it while it is silent.
+// A node sets no limit after a PacingExemption, or while it is silent.
 // Not thread-safe.
 class LinkWindow {
  public:
@@ -44,22 +43,16 @@ class LinkWindow {
  private:
   struct Link {
     TransferWindow window;
+    PacingExemption exemption;
     Duration base_delay = Duration::max();
     std::uint64_t answered_size = 0;  // The `total_size` of the last answered probe.
     TimePoint deadline = kNever;      // Without an answer until then, the node counts as silent.
     bool is_silent = false;
-    bool is_exempt = false;
-    // Each queue shrinks the window once or several times in a row.
-    bool is_shrinking = false;
-    std::uint32_t queue_count = 0;
-    std::uint64_t max_queue_size = 0;  // Of the window at the start of a queue, except the first.
-    TimePoint usual_size_time;         // When the window last was not far below that size.
 
-    [[nodiscard]] bool is_limiting() const { return !is_silent && !is_exempt; }
+    [[nodiscard]] bool is_limiting() const { return !is_silent && !exemption.is_exempt(); }
   };
 
   [[nodiscard]] TransferWindow::Options get_options() const;
-  void update_exemption(Link& link, std::uint64_t previous_size, TimePoint now) const;
 
   std::size_t loader_count_;
   std::map<NodeId, Link> links_;

@@ -37,7 +37,8 @@ OutboundStream::OutboundStream(ReplicationContext& context, const ReplicaLog& lo
   if (start.copy_bytes) {
     // The first piece shows the state at `start_lsn`, so it precedes every record.
     // It is not paced, and all partitions send theirs at once.
-    send_piece(std::min(context.settings.copy_piece_bytes, LearnerLink::kMinMessageBytes), now);
+    constexpr std::size_t kMaxFirstPieceBytes = 4 * kKiB;
+    send_piece(std::min(context.settings.copy_piece_bytes, kMaxFirstPieceBytes), now);
   }
 }
 
@@ -58,19 +59,23 @@ StreamHeader OutboundStream::add_message(std::size_t byte_count, TimePoint now) 
 LearnerLink& OutboundStream::update_link() {
   LearnerLink& link =
       link_ ? *link_ : link_.emplace(context_.learner_links, follower_, context_.settings);
-  const std::uint64_t log_bytes = get_bytes_in_flight() - get_piece_bytes_in_flight();
-  link.set_bytes_in_flight(log_bytes - std::min(log_bytes, count_uncommitted_bytes()),
-                           get_piece_bytes_in_flight());
+  const std::uint64_t sent_bytes = is_copying() ? 0 : get_bytes_in_flight();
+  link.set_bytes_in_flight(sent_bytes - std::min(sent_bytes, count_uncommitted_bytes()));
   return link;
 }
 
 bool OutboundStream::send_learner_batch(Barrier barrier, TimePoint now) {
-  const std::uint64_t log_bytes = get_bytes_in_flight() - get_piece_bytes_in_flight();
-  const std::uint64_t uncommitted_bytes = count_uncommitted_bytes();
-  const std::uint64_t exempt_bytes = uncommitted_bytes - std::min(uncommitted_bytes, log_bytes);
   LearnerLink& link = update_link();
+  // A copy has no backlog, and follows the CopyPacer.
+  if (is_copying() || !link.is_paced()) {
+    send_batch(context_.settings.copy_piece_bytes, barrier, now);
+    return true;
+  }
+  const std::uint64_t uncommitted_bytes = count_uncommitted_bytes();
+  const std::uint64_t exempt_bytes =
+      uncommitted_bytes - std::min(uncommitted_bytes, get_bytes_in_flight());
   const std::uint64_t max_bytes =
-      std::min(exempt_bytes + link.get_log_allowance(now), context_.settings.copy_piece_bytes);
+      std::min(exempt_bytes + link.get_allowance(now), context_.settings.copy_piece_bytes);
   if (max_bytes == 0) {
     return false;
   }
@@ -137,8 +142,8 @@ TimePoint OutboundStream::send_batches(Barrier barrier, bool is_required, TimePo
   }
   backlog_bytes_ = count_unsent_bytes();
   const TimePoint send_time = update_link().get_send_time(now);
-  return std::min({send_probe(now), has_reached_quota ? now : kNever,
-                   backlog_bytes_ > 0 || is_copying() ? send_time : kNever});
+  return std::min(
+      {send_probe(now), has_reached_quota ? now : kNever, backlog_bytes_ > 0 ? send_time : kNever});
 }
 
 void OutboundStream::send_batch(std::size_t max_bytes, Barrier barrier, TimePoint now) {
@@ -204,22 +209,21 @@ TimePoint OutboundStream::continue_copy(TimePoint now) {
                                 context_.settings.uncommitted_log_bytes);
   }
   // The log has priority, so a copy accumulates no backlog.
-  const std::size_t allowed_bytes =
-      std::min(max_piece_bytes, update_link().get_piece_allowance(now));
-  if (sent_.lsn < log_.get_tail().lsn || allowed_bytes == 0 ||
+  if (sent_.lsn < log_.get_tail().lsn ||
       !can_send_batch(/*is_required=*/false, /*has_sent_batch=*/false, now)) {
     return deadline;
   }
   if (unpaced_copy_bytes_ >= max_piece_bytes) {
     unpaced_copy_bytes_ -=
-        std::min<std::uint64_t>(unpaced_copy_bytes_, send_piece(allowed_bytes, now));
+        std::min<std::uint64_t>(unpaced_copy_bytes_, send_piece(max_piece_bytes, now));
     return now;
   }
   if (now < piece_time) {
     return std::min(piece_time, deadline);
   }
   last_piece_bytes_ = send_piece(
-      std::clamp<std::size_t>(bytes_per_second / (1s / kMaxPieceInterval), 1, allowed_bytes), now);
+      std::clamp<std::size_t>(bytes_per_second / (1s / kMaxPieceInterval), 1, max_piece_bytes),
+      now);
   // A late poll shortens the next delay, but no credit accumulates for a burst.
   last_piece_time_ = std::max(piece_time, now - kMaxPieceInterval);
   return now;
@@ -241,9 +245,7 @@ std::size_t OutboundStream::send_piece(std::size_t target_bytes, TimePoint now) 
   }
   finish_frame(output, frame_offset);
   const std::size_t byte_count = output.size() - piece_offset;
-  sent_.piece_byte_count += byte_count;
   add_message(byte_count, now);
-  update_link().record_message(byte_count, now);
   expected_copy_bytes_ -= std::min<std::uint64_t>(expected_copy_bytes_, byte_count);
   return byte_count;
 }
@@ -265,7 +267,7 @@ std::optional<Duration> OutboundStream::handle_ack(const StreamAck& ack, TimePoi
   }
   probe_time_ = now + context_.settings.retransmit_interval;
   ack_delay_ = now - acked_.time;
-  if (link_) [[unlikely]] {
+  if (link_ && !is_copying()) [[unlikely]] {
     link_->record_ack(acked_.byte_count - previous_bytes, acked_.time, now);
     update_link();
   }

@@ -73,15 +73,11 @@ class OutboundStream {
     Lsn commit_lsn = 0;  // Of the last batch.
     Barrier barrier = 0;
     std::uint64_t byte_count = 0;
-    std::uint64_t piece_byte_count = 0;  // A part of `byte_count`.
     TimePoint time;
   };
 
   [[nodiscard]] std::uint64_t get_bytes_in_flight() const {
     return sent_.byte_count - acked_.byte_count;
-  }
-  [[nodiscard]] std::uint64_t get_piece_bytes_in_flight() const {
-    return sent_.piece_byte_count - acked_.piece_byte_count;
   }
   [[nodiscard]] std::uint64_t count_uncommitted_bytes() const {
     return log_.get_buffer().count_bytes_after(log_.get_commit_lsn());

@@ -599,7 +599,7 @@ TimePoint ReplicationService::poll(TimePoint now) {
 
 TimePoint ReplicationService::update_transfer_tolerance(TimePoint now) {
   const TimePoint deadline = pause_meter_.poll(now);
-  context_.learner_links.update_windows(pause_meter_.get_tolerance());
+  context_.learner_links.remove_unused_states();
   if (!context_.learner_links.has_learners()) {
     pause_meter_.stop_measuring();
   }

@@ -410,6 +410,28 @@ TEST_F(DefaultSettingsReplicationTest, BacklogOfALearnerDoesNotDelayCommitsOnASl
   EXPECT_EQ(get_partition(kNodeB).copy_count, 0);
 }
 
+TEST_F(DefaultSettingsReplicationTest, VaryingDelayDoesNotSlowACatchUp) {
+  constexpr int kRecordCount = 6000;
+  suspend_node(kNodeB, kNodeA);
+  simulation_.get_network().block_direction(kNodeA, kNodeB);
+  for (int count = 0; count < kRecordCount; ++count) {
+    get_log(kNodeA).append_record(RecordType::kEpochClose, std::string(8 * kKiB, 'x'));
+    run_for(50us);
+  }
+  ASSERT_TRUE(wait_for_barrier(kNodeA, write_row(kNodeA, 1, 10)));
+  simulation_.get_network().break_connections(kNodeB);
+  simulation_.get_network().heal_partitions();
+  simulation_.pause_process(kNodeB, 0s);
+  deliver_view(kNodeB);
+  for (int count = 0; get_partition(kNodeB).rows.empty(); ++count) {
+    ASSERT_LT(count, 30);
+    const Duration latency = count % 3 == 0 ? 1ms : 6ms;
+    simulation_.get_network().get_conditions().latency = {latency, latency};
+    run_for(50ms);
+  }
+  EXPECT_EQ(get_partition(kNodeB).copy_count, 0);
+}
+
 TEST_F(ReplicationServiceTest, PrimaryKeepsTheCommittedRecordsThatARequiredLearnerLacks) {
   bool has_written = false;
   simulation_.add_observer([&](const sim::FrameEvent& event) {
