@@ -1,5 +1,6 @@
 """A second cluster follows the first, and takes over. The simulator has the random faults."""
 
+import shutil
 import signal
 
 import psycopg
@@ -123,6 +124,46 @@ def test_finalization_is_refused_while_the_standby_has_the_previous_version(site
     else:
         restart_with_next_version(standby)
         primary.run_command("cluster", "finalize")
+        switch_over(standby)
+    assert standby.get_status()["active_version"] == version + (not loses_primary)
+    verify_database(standby)
+
+
+@pytest.mark.parametrize("loses_primary", [False, True])
+def test_standby_that_is_rolled_back_after_the_finalization_stops_following(sites, tmp_path,
+                                                                            loses_primary):
+    """The hosts of the standby return to images from before their upgrade."""
+    standby, primary = sites
+    restart_with_next_version(primary)
+    switch_over(primary)
+    wait_until_protected(primary)
+    standby.pause_and_kill_nodes(*standby.process_ids)
+    directories = [standby.get_data_directory(node_id) for node_id in standby.process_ids]
+    images = [shutil.copytree(directory, tmp_path / "images" / directory.name)
+              for directory in directories]
+    standby.start_nodes(*standby.process_ids)
+    wait_until_following(standby)
+    restart_with_next_version(standby)
+    version = primary.get_status()["active_version"]
+    primary.run_command("cluster", "finalize")
+    standby.pause_and_kill_nodes(*standby.process_ids)
+    for directory, image in zip(directories, images):
+        shutil.rmtree(directory)
+        image.rename(directory)
+    standby.programs = {}
+    standby.start_nodes(*standby.process_ids)
+    reason = f"the highest version of the consumer is {version}; expected at least {version + 1}"
+    standby.wait_for_status(
+        lambda status: all(reason in (node["reason"] or "") for node in status["nodes"]),
+        "the refusal of the log reader")
+    assert reason in standby.run_command("standby", "switchover", "--timeout", 1,
+                                         check=False).stderr
+    assert run_workload(primary, 300, 0.5)["error_count"] == 0
+    if loses_primary:
+        primary.pause_and_kill_nodes(*primary.process_ids)
+        promote_standby(standby)
+    else:
+        restart_with_next_version(standby)
         switch_over(standby)
     assert standby.get_status()["active_version"] == version + (not loses_primary)
     verify_database(standby)

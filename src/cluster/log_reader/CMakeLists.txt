@@ -1,1 +1,2 @@
-tessdb_add_component(log_reader DEPENDS tessdb_durability TEST_DEPENDS tessdb_sim_kernel tessdb_transaction)
+tessdb_add_component(log_reader DEPENDS tessdb_durability tessdb_security
+                     TEST_DEPENDS tessdb_sim_kernel tessdb_transaction)

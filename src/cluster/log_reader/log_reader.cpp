@@ -1,6 +1,7 @@
 #include "cluster/log_reader/log_reader.h"
 
 #include "protocol/log_version.h"
+#include "security/credentials.h"
 
 namespace tessdb {
 namespace {
@@ -58,8 +59,10 @@ bool LogReadService::handle_message(const Message& message, TimePoint now) {
                          message.user, has_records(request.kind) ? "write" : "admin")});
     } else {
       consumer_versions_.record_read(request.max_version, now);
+      // A standby logs in as a client.
+      const bool is_from_server = message.role == Role::kNode || message.user == kClusterKeyUser;
       waiting_reads_[{message.sender, request.reader_index, request.partition}] = {
-          request, now + kMaxEpochWait, message.role == Role::kNode};
+          request, now + kMaxEpochWait, is_from_server};
     }
   };
   const auto forward_reply = [&](const LogReadCompleted& completed) {
