@@ -34,6 +34,18 @@ const ZoneMap& get_zones() {
   return kZones;
 }
 
+std::vector<absl::TimeZone> list_session_zones() {
+  std::vector<absl::TimeZone> zones;
+  for (const auto& [key, named] : get_zones()) {
+    zones.push_back(named.zone);
+  }
+  constexpr int kMaxMinutes = kMaxOffsetHours * 60 + 59;
+  for (int minutes = -kMaxMinutes; minutes <= kMaxMinutes; ++minutes) {
+    zones.push_back(absl::FixedTimeZone(minutes * 60));
+  }
+  return zones;
+}
+
 std::int64_t get_shift_to_local_time(Timestamp time, absl::TimeZone zone) {
   return absl::ToInt64Microseconds(
       absl::Seconds(zone.At(absl::FromUnixMicros(time.time_since_epoch().count())).offset));

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "tessdb/value.h"
 
@@ -23,6 +24,8 @@ using ZoneMap = std::map<std::string, NamedTimeZone>;
 
 // Returns the IANA database, which the first call reads.
 const ZoneMap& get_zones();
+// Returns those, and all zones with a fixed offset.
+std::vector<absl::TimeZone> list_session_zones();
 
 // Each returns the microseconds that the conversion adds. Like PostgreSQL, the second chooses the
 // later meaning of a local time that is skipped or repeated.

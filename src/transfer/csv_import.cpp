@@ -59,6 +59,10 @@ class CsvImport {
         sequences, SequenceAdvancer::create(client, table.name, converter.list_column_names()));
     BulkLoader loader(client, table, converter.list_column_names(), options_.conflict_policy,
                       [&](std::uint64_t line, const Status& reason) {
+                        if (sorter_.has_keys() && reason.get_code() == ErrorCode::kCheckViolation) {
+                          deferred_lines_.insert(line);
+                          return Status();
+                        }
                         sequences.record_rejection(line);
                         return reject_row(fmt::format("line {}: {}", line, reason.get_message()));
                       });
@@ -69,12 +73,15 @@ class CsvImport {
       TESSDB_ASSIGN_OR_RETURN(log,
                               ImportLog::open(client, table, converter.list_column_names(), path_));
       loader.set_log(log_.emplace(std::move(log)));
-    } else {
-      TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
-      loader.set_sorter({table, schema.sql_objects, converter.list_column_names()});
+    }
+    TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
+    sorter_ = {table, schema.sql_objects, converter.list_column_names()};
+    if (!log_) {
+      TESSDB_RETURN_IF_ERROR(start_sorting(loader));
     }
     // The rows before an error in the file are still written.
     const Status input_status = load_chunks(client, converter, loader, sequences);
+    std::ignore = start_sorting(loader);  // The loader keeps its error.
     const Status load_status = loader.finish();
     report_.counts = loader.get_counts();
     report_.counts.skipped_count += stored_row_count_;
@@ -223,12 +230,30 @@ class CsvImport {
     const RowList& rows = log_ ? remaining_rows : chunk.rows;
     TESSDB_RETURN_IF_ERROR(log_ ? log_->assign_keys(options_.table, rows) : Status());
     TESSDB_ASSIGN_OR_RETURN(head_row_count, log_ ? load_head(rows, *log_, loader) : std::size_t{0});
+    for (std::size_t index = 0; index < head_row_count; ++index) {
+      if (deferred_lines_.erase(rows.get_number(index)) > 0) {
+        deferred_rows_.add_row(rows.get_row(index), rows.get_number(index));
+      }
+    }
+    TESSDB_RETURN_IF_ERROR(log_ && log_->has_head() ? start_sorting(loader) : Status());
     for (std::size_t index = head_row_count; index < rows.size(); ++index) {
       TESSDB_RETURN_IF_ERROR(loader.add_row(rows.get_row(index), rows.get_number(index)));
     }
     progress_.add_rows(chunk.rows.size());
     readings_.add(chunk.readings);
     return chunk.file_error;
+  }
+
+  // The head must have the order of the file, so its rows with a later parent are loaded again.
+  Status start_sorting(BulkLoader& loader) {
+    if (sorter_.has_keys()) {
+      loader.set_sorter(std::exchange(sorter_, {}));
+    }
+    const RowList rows = std::exchange(deferred_rows_, {});
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      TESSDB_RETURN_IF_ERROR(loader.add_row(rows.get_row(index), rows.get_number(index)));
+    }
+    return {};
   }
 
   Status reject_row(const std::string& message) {
@@ -246,6 +271,9 @@ class CsvImport {
   CsvReader reader_;
   std::future<void> last_read_end_;
   std::optional<ImportLog> log_;
+  TopologicalSorter sorter_;  // Empty after start_sorting, like the next two.
+  std::set<std::uint64_t> deferred_lines_;
+  RowList deferred_rows_;
   std::optional<RowHashCounts> omitted_rows_;
   std::uint64_t stored_row_count_ = 0;  // By the run that this import continues.
   ReadingCounts readings_;

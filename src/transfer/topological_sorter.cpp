@@ -19,7 +19,9 @@ TopologicalSorter::TopologicalSorter(const TableSchema& table, std::span<const S
   };
   const auto add_key = [&](const ForeignKey& foreign_key) {
     has_all_columns = true;
-    Key key{find_columns(foreign_key.columns), find_columns(foreign_key.parent_columns)};
+    std::vector<std::size_t> child_columns = find_columns(foreign_key.columns);
+    has_keys_ |= foreign_key.parent == table.name && has_all_columns;
+    Key key{std::move(child_columns), find_columns(foreign_key.parent_columns)};
     if (foreign_key.parent == table.name && has_all_columns) {
       keys_.push_back(std::move(key));
     }

@@ -11,11 +11,11 @@ namespace tessdb::transfer {
 class TopologicalSorter {
  public:
   TopologicalSorter() = default;
-  // Each row has values for `columns`. Omits the keys that need other columns.
+  // Each row has values for `columns`. Does not sort by the keys that need other columns.
   TopologicalSorter(const TableSchema& table, std::span<const SqlObject> objects,
                     const std::vector<std::string>& columns);
 
-  [[nodiscard]] bool has_keys() const { return !keys_.empty(); }
+  [[nodiscard]] bool has_keys() const { return has_keys_; }
   // Returns the indexes of `rows` in order, except that the first row with a referenced key moves
   // before the rows that refer to it.
   [[nodiscard]] std::vector<std::size_t> sort_parents_first(const RowList& rows) const;
@@ -31,6 +31,7 @@ class TopologicalSorter {
   static std::vector<std::size_t> find_parents(const RowList& rows, const Key& key);
 
   std::vector<Key> keys_;
+  bool has_keys_ = false;  // Also if the referenced columns are generated.
 };
 
 }  // namespace tessdb::transfer

@@ -30,23 +30,11 @@ Expression replace_conversions(
   return Expression(std::move(nodes));
 }
 
-std::vector<absl::TimeZone> list_session_zones() {
-  std::vector<absl::TimeZone> zones;
-  for (const auto& [key, named] : text::get_zones()) {
-    zones.push_back(named.zone);
-  }
-  constexpr int kMaxMinutes = text::kMaxOffsetHours * 60 + 59;
-  for (int minutes = -kMaxMinutes; minutes <= kMaxMinutes; ++minutes) {
-    zones.push_back(absl::FixedTimeZone(minutes * 60));
-  }
-  return zones;
-}
-
 }  // namespace
 
 ZoneConditions::ZoneConditions(const TableSchema& table, const std::vector<std::string>& columns,
                                std::optional<absl::TimeZone> zone)
-    : zones_(zone ? std::vector{*zone} : list_session_zones()), parameters_(columns.size()) {
+    : zones_(zone ? std::vector{*zone} : text::list_session_zones()), parameters_(columns.size()) {
   for (const CheckSchema& check : table.checks) {
     if (depends_on_time_zone(check.condition)) {
       definitions_.push_back(check);

@@ -34,6 +34,32 @@ def test_import_keeps_a_check_outside_the_schema(connect, import_rows, definitio
     assert connection.execute("SELECT count(*) FROM line").fetchone() == (2,)
 
 
+@pytest.mark.parametrize("check, valid_value, invalid_value", [
+    ("day <= clock_timestamp()", "2001-02-03 04:05Z", "2901-02-03 04:05Z"),
+    ("day > clock_timestamp()", "2901-02-03 04:05Z", "2001-02-03 04:05Z"),
+    ("day = date_trunc('day', day)", "2001-02-03 00:00+09", "2001-02-03 00:00:01Z"),
+    ("to_char(day, 'HH24:MI:SS') = '08:00:00'", "2001-02-03 08:00-05", "2001-02-03 08:00:30Z"),
+    ("day > '2001-01-01 00:00Z' AND day::text <> current_user",
+     "2001-02-03 04:05Z", "2000-02-03 04:05Z"),
+    ("day > now()", "2001-02-03 04:05Z", None)
+], ids=["past", "future", "midnight", "local_time", "user", "transaction_time"])
+def test_import_assumes_no_session_for_a_check(connect, import_rows, check, valid_value,
+                                               invalid_value):
+    connection = connect()
+    connection.execute("CREATE TABLE bill (id int PRIMARY KEY, day timestamptz)")
+    connection.execute(f"ALTER TABLE bill ADD CONSTRAINT form CHECK ({check})")
+    assert import_rows("bill", f"id,day\n1,{valid_value}\n") is None
+    if invalid_value:
+        assert "check 'form'" in import_rows("bill", f"id,day\n2,{invalid_value}\n")
+
+
+@pytest.mark.xfail(strict=True, reason="CHK63: the nodes do not know the zone of an import")
+def test_import_applies_its_time_zone_to_a_check_outside_the_schema(connect, import_rows):
+    connect().execute("CREATE TABLE bill (id int PRIMARY KEY, day timestamptz "
+                      "CHECK (day = date_trunc('day', day)))")
+    assert import_rows("bill", "id,day\n1,2020-01-02 09:00\n", "--time-zone", "Asia/Tokyo")
+
+
 def test_import_keeps_the_check_of_a_domain(connect, import_rows):
     connection = connect()
     connection.execute("CREATE DOMAIN msisdn AS text CHECK (VALUE ~ '^[+][0-9]+$')")
@@ -101,6 +127,20 @@ def test_import_accepts_references_to_later_rows(connect, import_rows, statement
     assert "line 20004" in error and "1 rows were rejected" in error
     assert connection.execute("SELECT count(*) FROM node").fetchone() == (20002,)
     assert connection.execute("INSERT INTO node DEFAULT VALUES RETURNING id").fetchone()[0] > 20000
+
+
+@pytest.mark.parametrize("parent_column, codes", [
+    ("id", range(1, 6001)), ("code", range(1, 6001)), ("code", range(600, 0, -1))],
+    ids=["generated_parent", "parents_first", "children_first"])
+def test_import_with_generated_keys_keeps_references(connect, import_rows, parent_column, codes):
+    connection = connect()
+    connection.execute("CREATE TABLE node (id serial PRIMARY KEY, code int UNIQUE, "
+                       f"parent int REFERENCES node ({parent_column}))")
+    rows = "code,parent\n" + "".join(f"{code},{code - 1 or ''}\n" for code in codes)
+    assert "1 rows were rejected" in import_rows("node", rows + "-1,-2\n")
+    assert connection.execute("SELECT count(*) FROM node").fetchone() == (len(codes),)
+    assert import_rows("node", rows + "-1,1\n", "--resume") is None
+    assert connection.execute("SELECT count(*) FROM node").fetchone() == (len(codes) + 1,)
 
 
 def test_commands_keep_the_rows_of_a_referenced_table(connect, shared_cluster):

@@ -9,6 +9,7 @@
 #include "gateway/runtime/fiber.h"
 #include "gateway/stack_space.h"
 #include "gateway/types/stored_value.h"
+#include "text/zone_database.h"
 
 namespace tessdb::gateway {
 namespace {
@@ -16,15 +17,34 @@ namespace {
 constexpr std::size_t kValidatedBytesPerStep = 2;
 constexpr std::size_t kStepsPerCheckNode = 8;
 constexpr std::size_t kStepsPerCheckYield = 4096;
+// Covers the skew between hosts, and the time from a writer's own check to its commit.
+constexpr Duration kCheckClockTolerance = 60s;
 
-// Charges long work, such as that of a regular expression, to the transaction's budget.
+// Stands for one of the sessions that may have written a row, and records what a check needs from
+// it. Charges long work, such as that of a regular expression, to the transaction's budget.
 class ValidationContext final : public SessionContext {
  public:
-  explicit ValidationContext(Evaluator& evaluator) : evaluator_(evaluator) {}
+  ValidationContext(Evaluator& evaluator, absl::TimeZone zone, Duration clock_offset)
+      : evaluator_(evaluator),
+        format_{zone, std::chrono::time_point_cast<Timestamp::duration>(
+                          std::chrono::system_clock::now() + clock_offset)} {}
 
-  FormatContext get_format_context() override {
-    return {
-        .now = std::chrono::time_point_cast<Timestamp::duration>(std::chrono::system_clock::now())};
+  [[nodiscard]] bool has_read_clock() const { return has_read_clock_; }
+  [[nodiscard]] bool needs_session() const { return needs_session_; }
+
+  FormatContext get_format_context() override { return format_; }
+  Timestamp read_cluster_clock() override {
+    has_read_clock_ = true;
+    return format_.now;
+  }
+  Value call_session_function(SessionFunction function, ValueView argument) override {
+    needs_session_ = true;
+    return SessionContext::call_session_function(function, argument);
+  }
+  std::int64_t allocate_sequence_values(const std::string& table, const std::string& column,
+                                        std::size_t count) override {
+    needs_session_ = true;
+    return SessionContext::allocate_sequence_values(table, column, count);
   }
   void yield_periodically() override { consume_steps(1); }
   void yield_if_due() override { consume_steps(kStepsPerCheckYield); }
@@ -37,7 +57,15 @@ class ValidationContext final : public SessionContext {
   }
 
   Evaluator& evaluator_;
+  FormatContext format_;
+  bool has_read_clock_ = false;
+  bool needs_session_ = false;
 };
+
+bool uses_transaction_time(const ExpressionPointer& value) {
+  return value->is_operator(Opcode::kCurrentTime) ||
+         std::ranges::any_of(value->operands, uses_transaction_time);
+}
 
 bool has_absolute_time(const ExpressionPointer& value) {
   return value->type.id == SqlTypeId::kTimestampTz ||
@@ -86,8 +114,7 @@ class SqlRowValidator final : public RowValidator {
  private:
   struct Check {
     std::string name;
-    ExpressionPointer condition{};  // Null if it cannot be translated, because of `error`.
-    std::string error{};
+    ExpressionPointer condition;
     ColumnMask columns = ~ColumnMask{0};
     bool may_use_time_zone = false;
   };
@@ -106,13 +133,16 @@ class SqlRowValidator final : public RowValidator {
       }
     }
     for (const StoredCheck& stored : sql_table.stored_checks) {
-      Check& check = checks_.emplace_back(Check{stored.name});
+      ExpressionPointer condition;
       try {
-        check.condition = translate_stored_check(stored, sql_table, schema);
-      } catch (const SqlError& error) {
-        check.error = error.what();
-        continue;
+        condition = translate_stored_check(stored, sql_table, schema);
+      } catch (const SqlError&) {
+        continue;  // It uses an object that `schema` lacks, such as a sequence.
       }
+      if (uses_transaction_time(condition)) {
+        continue;  // Only the writer knows it.
+      }
+      Check& check = checks_.emplace_back(Check{stored.name, condition});
       ExpressionList columns;
       collect_columns(check.condition, columns);
       check.columns = columns.empty() ? ~ColumnMask{0} : 0;
@@ -138,13 +168,6 @@ class SqlRowValidator final : public RowValidator {
   }
 
   void evaluate_check(const Check& check, const RowImage& row, Evaluator& evaluator) {
-    const auto fail_check = [&](std::string_view reason) {
-      evaluator.set_error(make_error(ErrorCode::kCheckViolation,
-                                     "check '{}' fails for the row: {:.200}", check.name, reason));
-    };
-    if (!check.condition) {
-      return fail_check(check.error);
-    }
     visit_columns(check.columns, values_.size(),
                   [&](std::size_t index) { values_[index] = row.get_column(index); });
     // An earlier release may have stored any bytes in a column that this write does not assign.
@@ -155,23 +178,62 @@ class SqlRowValidator final : public RowValidator {
         value = {};
       }
     }
-    evaluator.consume_steps(kStepsPerCheckNode * check.condition->node_count);
-    ValidationContext context(evaluator);
-    try {
-      if (ExpressionEvaluator(context, {})
-              .evaluate_expression(*check.condition, values_)
-              .get_view() == ValueView(false)) {
-        evaluator.set_error(
-            make_error(ErrorCode::kCheckViolation, "the row violates check '{}'", check.name));
+    if (!check.may_use_time_zone) {
+      if (Status status = evaluate_in_zone(check, {}, evaluator); !status.is_ok()) {
+        evaluator.set_error(std::move(status));
       }
-    } catch (const SqlError& error) {
-      fail_check(error.what());
+      return;
     }
+    // The writer may have any time zone.
+    Status status;
+    for (std::size_t index = 0; index < zones_.size() && !evaluator.has_failed(); ++index) {
+      status = evaluate_in_zone(check, zones_[index], evaluator);
+      if (status.is_ok()) {
+        const auto zone = zones_.begin() + static_cast<std::ptrdiff_t>(index);
+        std::rotate(zones_.begin(), zone, zone + 1);
+        return;
+      }
+      if (zones_.size() == 1) {
+        zones_ = text::list_session_zones();
+        zones_.emplace(zones_.begin());
+      }
+    }
+    evaluator.set_error(std::move(status));
+  }
+
+  // Returns an error only if `values_` violate `check` for every session in `zone`.
+  Status evaluate_in_zone(const Check& check, absl::TimeZone zone, Evaluator& evaluator) {
+    std::optional<std::string> error;
+    for (const Duration clock_offset : {Duration(), -kCheckClockTolerance, kCheckClockTolerance}) {
+      evaluator.consume_steps(kStepsPerCheckNode * check.condition->node_count);
+      ValidationContext context(evaluator, zone, clock_offset);
+      try {
+        if (ExpressionEvaluator(context, {})
+                .evaluate_expression(*check.condition, values_)
+                .get_view() != ValueView(false)) {
+          return {};
+        }
+      } catch (const SqlError& thrown) {
+        if (context.needs_session()) {
+          return {};
+        }
+        error = thrown.what();
+      }
+      if (!context.has_read_clock()) {
+        break;
+      }
+    }
+    return error
+               ? make_error(ErrorCode::kCheckViolation, "check '{}' fails for the row: {:.200}",
+                            check.name, *error)
+               : make_error(ErrorCode::kCheckViolation, "the row violates check '{}'", check.name);
   }
 
   Status load_error_;
   std::vector<std::pair<std::uint16_t, SqlColumn>> typed_columns_;
   std::vector<Check> checks_;
+  // Only UTC until a row fails in it. The zone that has matched last comes first.
+  std::vector<absl::TimeZone> zones_{absl::UTCTimeZone()};
   std::vector<ValueView> values_;  // Scratch space, by column index.
 };
 

@@ -1,0 +1,3 @@
+# CHK63
+
+See [CHK60](CHK60.md).
