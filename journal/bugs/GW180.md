@@ -25,7 +25,7 @@
 
 - **Cost:** nothing for tables without such constraints, or for gateways of this release. A checked commit takes a round for its lookups
   and for each level of a cascade, fetches whole rows, and has the limits of one partition. A partial key reads all partitions. The
-  library's JSON is parsed. Expiry deletes one row for each transaction if a key could keep it.
+  library's JSON is parsed. For expiry, see [CHK62](CHK62.md).
 - **Open:** triggers and generated columns, which are no constraints. A restore checks no rows, by design.
 - **Tests:** `TableConstraintTest`, `TableConstraintModelTest`, `SqlRowValidatorTest`, `tests/gateway/test_other_writers.py`,
   `test_import_keeps_an_added_check`, and the scripts of TXN12, TXN13 and KB19.

@@ -790,8 +790,17 @@ Result<std::shared_ptr<const CompiledProgram>> compile_constraint_operation(
   if (compiled->closed_table != nullptr) {
     return make_migration_error(*table);
   }
-  compiled->operations[0].is_result_used = true;
-  extend_fetched_columns(compiled->operations, true);
+  CompiledOperation& added = compiled->operations[0];
+  added.is_result_used = true;
+  added.are_later_rows_used = !operation.returned_values.empty();
+  // The KeyChecker reads these columns of each written row.
+  const TableConstraints* constraints = catalog.find_constraints(table->id);
+  for (std::size_t index = 0; constraints != nullptr && index < table->schema.columns.size();
+       ++index) {
+    added.fetched_columns |=
+        added.is_write() && constraints->key_columns[index] ? get_column_bit(index) : 0;
+  }
+  extend_fetched_columns(compiled->operations, false);
   plan_keys(*compiled);
   return std::shared_ptr<const CompiledProgram>(std::move(compiled));
 }

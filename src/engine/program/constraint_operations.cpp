@@ -107,6 +107,40 @@ Operation make_delete_action(const TableLink& link) {
   return action;
 }
 
+bool can_share_child_scan(const TableLink& link) {
+  for (std::size_t position = 0; position < link.child_columns.size(); ++position) {
+    const ValueType type = link.parent->layout.get_type(link.parent_columns[position]);
+    if (type != link.child->layout.get_type(link.child_columns[position]) ||
+        is_char_column(*link.parent, link.parent_columns[position]) ||
+        is_char_column(*link.child, link.child_columns[position]) ||
+        (type != ValueType::kInt64 && type != ValueType::kText && type != ValueType::kBytes)) {
+      return false;
+    }
+  }
+  const KeySelector selector = select_linked_rows(link, false).key;
+  return selector.kind == KeyKind::kRange && selector.values.empty();
+}
+
+Operation make_child_scan(const TableLink& link) {
+  const TableSchema& child = link.child->schema;
+  Operation scan{.table = child.name, .key = by_key_range()};
+  for (const auto* names : {&link.key.columns, &child.primary_key}) {
+    for (const std::string& name : *names) {
+      scan.returned_values.push_back(column(name));
+    }
+  }
+  return scan;
+}
+
+Operation restrict_to_child(Operation operation, const TableLink& link) {
+  operation.key = {};
+  operation.row_limit = {};
+  for (std::size_t index = 0; index < link.child->key_columns.size(); ++index) {
+    operation.key.values.push_back(parameter(link.child_columns.size() + index));
+  }
+  return operation;
+}
+
 Operation make_duplicate_read(const Table& table, std::size_t index_position) {
   const IndexSchema& index = table.schema.indexes[index_position];
   std::vector<Expression> values;

@@ -1,5 +1,7 @@
 #include "engine/storage/key_checker.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/errors.h"
 #include "engine/program/constraint_operations.h"
 #include "engine/program/index_key.h"
@@ -21,6 +23,7 @@ std::optional<KeyChecker::Violation> KeyChecker::check_written_rows(const RowSto
     programs_.clear();
     catalog_ = store.get_catalog();
   }
+  const absl::Cleanup release_scans = [this] { child_scans_.clear(); };
   store_ = &store;
   state_ = &state;
   output_ = &output;
@@ -148,16 +151,71 @@ bool KeyChecker::load_changed_key(const RowImage& row, const RowImage& other,
 }
 
 Result<std::optional<std::uint32_t>> KeyChecker::access_link(const TableLink& link, Access access) {
-  const Result<std::optional<std::uint32_t>> row_count = run_access(&link, access, [&] {
-    return access == Access::kParentRead  ? make_parent_read(link)
-           : access == Access::kChildRead ? make_child_read(link)
-                                          : make_delete_action(link);
-  });
+  const Result<std::optional<std::uint32_t>> row_count =
+      access == Access::kParentRead
+          ? run_access(&link, access, [&] { return make_parent_read(link); })
+          : access_children(link, access);
   if (row_count.is_ok()) {
     return *row_count;
   }
   return make_error(row_count.get_code(), "foreign key '{}' of table '{}': {}", link.key.name,
                     link.child->schema.name, row_count.get_status().get_message());
+}
+
+Result<std::optional<std::uint32_t>> KeyChecker::access_children(const TableLink& link,
+                                                                 Access access) {
+  const auto make_operation = [&] {
+    return access == Access::kChildRead ? make_child_read(link) : make_delete_action(link);
+  };
+  const auto [entry, is_new] = child_scans_.try_emplace(&link);
+  ChildScan& scan = entry->second;
+  if (is_new) {
+    scan.is_shared = can_share_child_scan(link);
+  }
+  if (!scan.is_shared) {
+    return run_access(&link, access, make_operation);
+  }
+  const std::string key(parameters_.get_view());
+  TESSDB_RETURN_IF_ERROR(is_new ? scan_children(link, scan) : Status());
+  bool is_complete = scan.is_complete;
+  std::uint32_t total_count = 0;
+  for (auto row = std::lower_bound(scan.rows.begin(), scan.rows.end(),
+                                   std::pair(ByteView(key), ByteView()));
+       row != scan.rows.end() && row->first == key; ++row) {
+    parameters_.clear();
+    parameters_.append(key);
+    parameters_.append(row->second);
+    TESSDB_ASSIGN_OR_RETURN(row_count, run_access(&link, access, [&] {
+                              return restrict_to_child(make_operation(), link);
+                            }));
+    is_complete &= row_count.has_value();
+    total_count += row_count.value_or(0);
+    if (access == Access::kChildRead && row_count != 0U) {
+      break;
+    }
+  }
+  return is_complete ? std::optional(total_count) : std::nullopt;
+}
+
+Status KeyChecker::scan_children(const TableLink& link, ChildScan& scan) {
+  parameters_.clear();
+  TESSDB_ASSIGN_OR_RETURN(
+      row_count, run_access(&link, Access::kChildScan, [&] { return make_child_scan(link); }));
+  scan.is_complete = row_count.has_value();
+  const ValueView* value = result_.values;
+  const auto encode_values = [&](std::size_t count) {
+    parameters_.clear();
+    for (; count > 0; --count) {
+      encode(parameters_, *value++);
+    }
+    return state_->evaluator.get_arena().copy_bytes(parameters_.get_view());
+  };
+  for (std::uint32_t index = 0; index < row_count.value_or(0); ++index) {
+    const ByteView key = encode_values(link.child_columns.size());
+    scan.rows.emplace_back(key, encode_values(link.child->key_columns.size()));
+  }
+  std::ranges::sort(scan.rows);
+  return {};
 }
 
 Result<std::optional<std::uint32_t>> KeyChecker::run_access(
@@ -171,8 +229,8 @@ Result<std::optional<std::uint32_t>> KeyChecker::run_access(
   ExecutionState& state = *state_;
   Evaluator& evaluator = state.evaluator;
   // The operation leaves no trace in the results of the program.
-  ResultValues result;
-  const std::span<ResultValues> program_results = std::exchange(state.results, {&result, 1});
+  result_ = {};
+  const std::span<ResultValues> program_results = std::exchange(state.results, {&result_, 1});
   const EvaluationInputs program_inputs = std::exchange(
       evaluator.get_inputs(), {&program->expressions, bound_program_.get_parameters()});
   const std::size_t results_size = output_->results.size();
@@ -189,7 +247,7 @@ Result<std::optional<std::uint32_t>> KeyChecker::run_access(
     return evaluator.get_error();
   }
   evaluator.clear_error();  // The later keys may name further rows.
-  return lacks_rows ? std::nullopt : std::optional(result.row_count);
+  return lacks_rows ? std::nullopt : std::optional(result_.row_count);
 }
 
 }  // namespace tessdb

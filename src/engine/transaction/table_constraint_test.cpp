@@ -148,6 +148,82 @@ TEST_F(TableConstraintTest, ReferencedRowOutlivesItsExpiryAndDelaysNoOther) {
   EXPECT_EQ(read_rows("plan", {}), Rows());
 }
 
+TEST(TableConstraintScaleTest, ErasedRowsShareOneScanOfAnUnindexedTable) {
+  for (const std::string action : {"", "CASCADE", "SET NULL"}) {
+    SCOPED_TRACE(action);
+    ConstraintCluster cluster;
+    cluster.create_tables(action, ChildAccess::kScan);
+    Program rows;
+    Program removal;
+    for (std::int64_t id = 0; id < 1000; ++id) {
+      rows.insert("plan", {id});
+      rows.insert("line", {id}).set("plan", action.empty() ? 999 : id);
+      if (id < 400) {
+        removal.erase("plan", {id});
+      }
+    }
+    ASSERT_EQ(cluster.execute_program(rows).get_code(), ErrorCode::kOk);
+    ASSERT_EQ(cluster.execute_program(removal).get_code(), ErrorCode::kOk);
+    const ConstraintCluster::Rows lines = cluster.read_rows("line", {"plan"});
+    EXPECT_EQ(lines.size(), action == "CASCADE" ? 600U : 1000U);
+    EXPECT_EQ(std::ranges::count_if(lines, [](const auto& line) { return line.second[0] < 0; }),
+              action == "SET NULL" ? 400 : 0);
+  }
+}
+
+TEST(TableConstraintScaleTest, DeleteActionsFetchNoLongValues) {
+  for (const std::string action : {"CASCADE", "SET NULL"}) {
+    SCOPED_TRACE(action);
+    ConstraintCluster cluster;
+    cluster.create_tables(action);
+    cluster.change_schema(AddColumn{"line", {"body", ValueType::kText}});
+    Program plan;
+    plan.insert("plan", {1});
+    ASSERT_EQ(cluster.execute_program(plan).get_code(), ErrorCode::kOk);
+    for (std::int64_t id = 0; id < 150; ++id) {
+      Program line;
+      line.insert("line", {id}).set("plan", 1).set("body", std::string(200'000, 'x'));
+      ASSERT_EQ(cluster.execute_program(line).get_code(), ErrorCode::kOk);
+    }
+    Program removal;
+    removal.erase("plan", {1});
+    const RequestId request_id = cluster.send_program(removal);
+    cluster.run_for(500ms);
+    ASSERT_EQ(cluster.find_code(request_id), ErrorCode::kOk);
+    Program read;
+    read.read("line", by_key_range())
+        .skip_unless(column("body") == std::string(200'000, 'x'))
+        .limit_rows(1)
+        .end_at({1})
+        .returning({coalesce(column("plan"), -1)});
+    EXPECT_EQ(cluster.get_values(cluster.send_program(read)),
+              std::vector<std::int64_t>(action == "CASCADE" ? 0 : 1, -1));
+    EXPECT_EQ(cluster.read_rows("line", {}).size(), action == "CASCADE" ? 0U : 150U);
+  }
+}
+
+TEST(TableConstraintScaleTest, ReferencedExpiredRowsAreRetriedWithBackoff) {
+  for (const ChildAccess access : {ChildAccess::kScan, ChildAccess::kIndex, ChildAccess::kPrefix}) {
+    SCOPED_TRACE(static_cast<int>(access));
+    ConstraintCluster cluster;
+    cluster.create_tables("", access, access == ChildAccess::kIndex ? "code" : "id");
+    Program rows;
+    for (std::int64_t id = 0; id < 200; ++id) {
+      rows.insert("plan", {id}).set("code", id).set("until", Timestamp());
+      if (id % 10 == 0) {
+        access == ChildAccess::kPrefix ? rows.insert("line", {id, id})
+                                       : rows.insert("line", {id}).set("plan", id);
+      }
+    }
+    ASSERT_EQ(cluster.execute_program(rows).get_code(), ErrorCode::kOk);
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.read_rows("plan", {}).size(), 20U);
+    const std::int64_t previous_count = cluster.sum_counter("expired_rows_total");
+    cluster.run_for(5s);
+    EXPECT_LE(cluster.sum_counter("expired_rows_total") - previous_count, 3 * 20);
+  }
+}
+
 TEST_F(TableConstraintTest, ReferencedTableKeepsItsRowsInSchemaChanges) {
   create_tables("CASCADE");
   Program rows;

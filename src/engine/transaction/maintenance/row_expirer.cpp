@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "engine/program/constraint_operations.h"
+#include "engine/program/expression_rewriting.h"
 #include "engine/storage/row_prefetcher.h"
 #include "engine/storage/table_store.h"
 
@@ -13,25 +15,64 @@ constexpr std::size_t kBytesPerStep = kMiB;
 constexpr Duration kStepInterval = 2ms;
 constexpr std::size_t kMinChargedRowCount = 16;  // A transaction costs about as much.
 constexpr std::uint32_t kTimeoutMilliseconds = 1000;
+// The cascade of one row cannot be split.
+constexpr std::uint32_t kCascadeTimeoutMilliseconds = 10'000;
+constexpr std::size_t kMaxDelayedRowsPerStep = 2048;
+constexpr std::size_t kRowsPerChildScan = 1024;
 
-// The parameters are the time, and then the primary key of each row.
-Program make_erase_program(const Table& table, std::size_t row_count) {
+// Returns the foreign keys for which one lookup shows that they keep a row of `table`.
+std::vector<const TableLink*> list_guarding_links(const Catalog& catalog, const Table& table) {
+  const std::span<const TableLink> links = catalog.list_child_links(table.id);
+  std::vector<const TableLink*> guarding_links;
+  for (const TableLink& link : links) {
+    const auto may_remove_reference = [&](const TableLink& other) {
+      return !other.key.delete_action.empty() &&
+             (other.child == link.child || !catalog.list_child_links(other.child->id).empty());
+    };
+    const KeySelector selector = make_child_read(link).key;
+    if (link.child != link.parent && std::ranges::none_of(links, may_remove_reference) &&
+        selector.kind != KeyKind::kUnique && !selector.values.empty()) {
+      guarding_links.push_back(&link);
+    }
+  }
+  return guarding_links;
+}
+
+// Returns the columns whose values are the parameters of one row.
+std::vector<std::uint16_t> list_parameter_columns(const Catalog& catalog, const Table& table) {
+  std::vector<std::uint16_t> columns = table.key_columns;
+  for (const TableLink* link : list_guarding_links(catalog, table)) {
+    columns.insert(columns.end(), link->parent_columns.begin(), link->parent_columns.end());
+  }
+  return columns;
+}
+
+// The parameters are the time, and then those of each row. The program skips a row that a guarding
+// link keeps, which would make the whole batch fail.
+Program make_erase_program(const Catalog& catalog, const Table& table, std::size_t row_count) {
+  const std::vector<const TableLink*> links = list_guarding_links(catalog, table);
   Program program;
   std::uint32_t parameter_index = 1;
   for (; row_count > 0; --row_count) {
     std::vector<Expression> primary_key(table.key_columns.size());
     std::ranges::generate(primary_key, [&] { return parameter(parameter_index++); });
-    program.erase(table.schema.name, std::move(primary_key))
-        .skip_unless(column(table.schema.expiry_column) <= parameter(0));
+    std::vector<Expression> child_counts;
+    for (const TableLink* link : links) {
+      rewrite_nodes(program.operations.emplace_back(make_child_read(*link)),
+                    [&](ExpressionNode& node) {
+                      node.index += node.opcode == Opcode::kParameter ? parameter_index : 0;
+                    });
+      parameter_index += link->parent_columns.size();
+      child_counts.push_back(
+          OperationBuilder(program, program.operations.size() - 1).get_row_count());
+    }
+    OperationBuilder erase = program.erase(table.schema.name, std::move(primary_key));
+    erase.skip_unless(column(table.schema.expiry_column) <= parameter(0));
+    for (const Expression& child_count : child_counts) {
+      erase.skip_unless(child_count == 0);
+    }
   }
   return program;
-}
-
-// Returns false if all foreign keys to `table` delete rows to which nothing refers.
-bool may_refuse_erasure(const Catalog& catalog, const Table& table) {
-  return std::ranges::any_of(catalog.list_child_links(table.id), [&](const TableLink& link) {
-    return link.key.delete_action != "CASCADE" || !catalog.list_child_links(link.child->id).empty();
-  });
 }
 
 }  // namespace
@@ -48,9 +89,11 @@ TimePoint RowExpirer::poll() {
   if (environment.now < next_step_time_) {
     return next_step_time_;
   }
+  const bool has_throttled_batch = finish_throttled_batches();
   const std::optional<Timestamp> cluster_time = environment.get_cluster_time();
   if (!environment.serving_status.is_ok() || !cluster_time) {
     passes_.clear();
+    throttles_.clear();
     lag_ = {};
     return next_step_time_ = environment.now + environment.settings.row_expiry_interval;
   }
@@ -63,7 +106,7 @@ TimePoint RowExpirer::poll() {
       primary_.log.is_congested() ? kRowsPerStep : continue_pass(*cluster_time);
   next_step_time_ =
       environment.now + kStepInterval * std::max(row_count, kMinChargedRowCount) / kRowsPerStep;
-  if (passes_.empty()) {
+  if (passes_.empty() && !has_throttled_batch && (row_count == 0 || throttles_.empty())) {
     next_step_time_ = std::max(next_step_time_, next_search_time_);
   }
   return next_step_time_;
@@ -75,12 +118,67 @@ void RowExpirer::start_passes(Timestamp cluster_time) {
     started_tables.insert(pass.table);
   }
   lag_ = {};
+  std::set<TableId> due_tables;
   for (const auto& [table, due_time] : primary_.state.get_store().list_due_tables(cluster_time)) {
     lag_ = std::max(lag_, cluster_time - due_time);
+    due_tables.insert(table);
     if (!started_tables.contains(table)) {
       passes_.push_back({table});
+      start_throttled_pass(primary_.state.get_store().find_table(table)->get_table());
     }
   }
+  std::erase_if(throttles_, [&](const auto& entry) {
+    return !due_tables.contains(entry.first) && entry.second.is_ready(primary_.environment.now);
+  });
+}
+
+void RowExpirer::start_throttled_pass(const Table& table) {
+  const Catalog& catalog = primary_.state.get_catalog();
+  const std::span<const TableLink> links = catalog.list_child_links(table.id);
+  if (links.empty()) {
+    throttles_.erase(table.id);
+    return;
+  }
+  const WorkerEnvironment& environment = primary_.environment;
+  const Duration interval = environment.settings.row_expiry_interval;
+  ExpiryThrottle::Options options{kRowsPerStep, 0, interval};
+  Duration start_delay{};
+  if (std::ranges::any_of(links, [&](const TableLink& link) {
+        return make_child_read(link).key.kind == KeyKind::kRange ||
+               !catalog.list_child_links(link.child->id).empty();
+      })) {
+    // The partitions take turns, and together they leave half of the time to other writers.
+    const std::int64_t partition_count = environment.topology.get_partition_count();
+    options.pause_factor = 2 * partition_count;
+    start_delay = 2 * interval * primary_.id.value / partition_count;
+  }
+  if (std::ranges::all_of(links, can_share_child_scan)) {
+    options.max_row_count = kRowsPerChildScan;
+  }
+  throttles_.try_emplace(table.id, options, environment.now + start_delay)
+      .first->second.start_pass();
+}
+
+bool RowExpirer::finish_throttled_batches() {
+  bool has_running_batch = false;
+  for (auto& [table, throttle] : throttles_) {
+    if (!throttle.has_batch()) {
+      continue;
+    }
+    if (const Session& session = get_session(table); coordinator_.is_running(session.identity)) {
+      has_running_batch = true;
+    } else {
+      throttle.finish_batch(has_committed(session), primary_.environment.now,
+                            primary_.environment.random());
+    }
+  }
+  return has_running_batch;
+}
+
+bool RowExpirer::has_committed(const Session& session) const {
+  const SequenceOutcomes* outcomes =
+      primary_.state.get_outcomes().find_session(session.identity.session);
+  return outcomes != nullptr && outcomes->find_outcome(session.identity.sequence).value_or(false);
 }
 
 // The rows of a long interval would be a burst that delays requests (journal/row_expiry.md). Rows
@@ -104,18 +202,16 @@ void RowExpirer::adapt_batch_size(Session& session) const {
   if (row_count == 0) {
     return;
   }
-  const SequenceOutcomes* outcomes =
-      primary_.state.get_outcomes().find_session(session.identity.session);
-  const bool has_committed =
-      outcomes != nullptr && outcomes->find_outcome(session.identity.sequence).value_or(false);
-  session.max_row_count = has_committed
+  session.max_row_count = has_committed(session)
                               ? std::min(session.max_row_count + row_count / 8 + 1, kRowsPerStep)
                               : std::max<std::size_t>(row_count / 2, 1);
 }
 
 std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
   const auto first = std::ranges::find_if(passes_, [&](const TablePass& pass) {
-    return !coordinator_.is_running(get_session(pass.table).identity);
+    const auto throttle = throttles_.find(pass.table);
+    return !coordinator_.is_running(get_session(pass.table).identity) &&
+           (throttle == throttles_.end() || throttle->second.is_ready(primary_.environment.now));
   });
   if (first == passes_.end()) {
     return passes_.empty() ? 0 : kRowsPerStep / 4;  // The wait for a running transaction.
@@ -135,14 +231,23 @@ std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
   std::size_t last_key_offset = 0;
   parameters_.clear();
   encode(parameters_, ValueView(cluster_time));
-  // A row that a foreign key keeps must not keep the others.
+  const auto entry = throttles_.find(pass.table);
+  ExpiryThrottle* throttle = entry != throttles_.end() ? &entry->second : nullptr;
   const std::size_t max_row_count =
-      may_refuse_erasure(primary_.state.get_catalog(), table) ? 1 : session.max_row_count;
+      throttle != nullptr ? throttle->get_max_row_count() : session.max_row_count;
+  const std::vector<std::uint16_t> columns =
+      list_parameter_columns(primary_.state.get_catalog(), table);
+  std::size_t delayed_row_count = 0;
   RowPrefetcher prefetcher;
   const auto add_row = [&](const Row& row) {
+    if (throttle != nullptr &&
+        !throttle->try_add_row(hash_partition_key(row.get_key()) + row.version,
+                               primary_.environment.now)) {
+      return ++delayed_row_count < kMaxDelayedRowsPerStep;
+    }
     prefetcher.add_row(*rows, row.get_key(), RowUse::kErase);
     last_key_offset = parameters_.size();
-    for (const std::uint16_t column_index : table.key_columns) {
+    for (const std::uint16_t column_index : columns) {
       const ValueView value = table.layout.read_column(row.get_body().data(), column_index);
       encode_parameters(parameters_, {&value, 1});
     }
@@ -155,10 +260,10 @@ std::size_t RowExpirer::continue_pass(Timestamp cluster_time) {
   if (row_count > 0) {
     prefetcher.prefetch_all();
     erased_row_count_ += static_cast<std::int64_t>(row_count);
-    session.row_count = row_count;
+    session.row_count = throttle == nullptr ? row_count : 0;
     erase_rows(table, row_count, last_key_offset);
   }
-  return row_count;
+  return std::min(row_count, kRowsPerStep);
 }
 
 void RowExpirer::erase_rows(const Table& table, std::size_t row_count,
@@ -177,7 +282,10 @@ void RowExpirer::erase_rows(const Table& table, std::size_t row_count,
       primary_.state.get_outcomes().is_expired(identity.session)) {
     identity = {{primary_.state.get_epoch(), environment.random()}};
   }
-  const ExecuteRequest request{.header = {0, primary_.id, kTimeoutMilliseconds},
+  const std::uint32_t timeout = row_count == 1 && throttles_.contains(table.id)
+                                    ? kCascadeTimeoutMilliseconds
+                                    : kTimeoutMilliseconds;
+  const ExecuteRequest request{.header = {0, primary_.id, timeout},
                                .mode = ExecuteMode::kWrite,
                                .flags = kLowPriorityFlag,
                                .identity = identity,
@@ -199,7 +307,7 @@ ByteView RowExpirer::get_program(const Table& table, std::size_t row_count) {
   }
   std::string& program = programs_[{table.id, row_count}];
   if (program.empty()) {
-    program = encode_to_string(make_erase_program(table, row_count));
+    program = encode_to_string(make_erase_program(primary_.state.get_catalog(), table, row_count));
   }
   return program;
 }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "engine/transaction/coordinator/coordinator.h"
+#include "engine/transaction/maintenance/expiry_throttle.h"
 
 namespace tessdb {
 
@@ -41,11 +42,15 @@ class RowExpirer {
 
   void start_passes(Timestamp cluster_time);
   void adapt_search_interval();
+  void start_throttled_pass(const Table& table);
+  // Returns true if a throttled batch is still running.
+  bool finish_throttled_batches();
+  [[nodiscard]] bool has_committed(const Session& session) const;
   // Continues the first pass that has no running transaction. Returns the rows that it counts as.
   std::size_t continue_pass(Timestamp cluster_time);
   Session& get_session(TableId table) { return sessions_[table.value % kSessionCount]; }
   void adapt_batch_size(Session& session) const;
-  // `parameters_` has the time and `row_count` keys, of which the last starts at `last_key_offset`.
+  // `parameters_` has the time and `row_count` rows, of which the last starts at `last_key_offset`.
   void erase_rows(const Table& table, std::size_t row_count, std::size_t last_key_offset);
   ByteView get_program(const Table& table, std::size_t row_count);
 
@@ -53,6 +58,7 @@ class RowExpirer {
   Coordinator& coordinator_;
   std::deque<TablePass> passes_;  // They take turns, so a backlog of one table delays no other.
   std::array<Session, kSessionCount> sessions_{};
+  std::map<TableId, ExpiryThrottle> throttles_;  // For the referenced tables with due rows.
   Duration search_interval_;
   std::int64_t erased_row_count_ = 0;  // Since the last search, failed deletions included.
   TimePoint next_search_time_;

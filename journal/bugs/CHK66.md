@@ -1,0 +1,3 @@
+# CHK66
+
+See [CHK62](CHK62.md).
