@@ -68,6 +68,11 @@ class BulkLoader {
     max_sent_batch_count_ = std::max<std::size_t>(queues_.size() / loader_count, 2);
   }
 
+  // Sends at most `batch_count` batches at a time. Precondition: no row has been added.
+  void limit_concurrency(std::size_t batch_count) {
+    max_sent_batch_count_ = std::min(max_sent_batch_count_, batch_count);
+  }
+
   // Returns true if a dry run rejects `row`, without the rows that are not written yet.
   [[nodiscard]] bool would_reject_row(ByteView row);
   // Waits while too many rows are unwritten. Returns the error that ended the load, if any.

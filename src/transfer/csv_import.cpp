@@ -4,6 +4,7 @@
 
 #include "common/errors.h"
 #include "transfer/csv_converter.h"
+#include "transfer/foreign_keys.h"
 #include "transfer/import_repetition.h"
 #include "transfer/progress.h"
 #include "transfer/sequence_advancer.h"
@@ -33,6 +34,17 @@ Result<std::size_t> load_head(const RowList& rows, ImportLog& log, BulkLoader& l
     }
   }
   return index;
+}
+
+// Returns true if a row with values for `columns` can refer to a row of another partition.
+bool has_remote_parents(const TableSchema& table, const std::vector<std::string>& columns,
+                        const SchemaSnapshot& schema) {
+  return std::ranges::any_of(
+      list_foreign_keys(table, schema.sql_objects), [&](const ForeignKey& key) {
+        const auto parent = std::ranges::find(schema.tables, key.parent, &TableSchema::name);
+        return std::ranges::find_first_of(columns, key.columns) != columns.end() &&
+               parent != schema.tables.end() && !is_parent_colocated(key, table, *parent);
+      });
 }
 
 void append_chunk(ConvertedChunk& chunk, const ConvertedChunk& next) {
@@ -75,6 +87,10 @@ class CsvImport {
       loader.set_log(log_.emplace(std::move(log)));
     }
     TESSDB_ASSIGN_OR_RETURN(schema, client.get_schema());
+    if (has_remote_parents(table, converter.list_column_names(), schema)) {
+      // Each batch locks parents in all partitions, so more batches mostly wait for each other.
+      loader.limit_concurrency(2);
+    }
     sorter_ = {table, schema.sql_objects, converter.list_column_names()};
     if (!log_) {
       TESSDB_RETURN_IF_ERROR(start_sorting(loader));

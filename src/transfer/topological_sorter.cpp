@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "engine/program/annotations.h"
+#include "transfer/foreign_keys.h"
 
 namespace tessdb::transfer {
 
@@ -26,15 +26,7 @@ TopologicalSorter::TopologicalSorter(const TableSchema& table, std::span<const S
       keys_.push_back(std::move(key));
     }
   };
-  for (const ColumnSchema& column : table.columns) {
-    std::ranges::for_each(list_encoded_annotations<ForeignKey>(column, "foreign_key"), add_key);
-  }
-  for (const SqlObject& object : list_table_objects(table, objects)) {
-    const std::optional<TableAddition> addition = decode_addition(object.name, object.definition);
-    if (addition && addition->kind == TableAddition::Kind::kForeignKey) {
-      add_key(addition->foreign_key);
-    }
-  }
+  std::ranges::for_each(list_foreign_keys(table, objects), add_key);
 }
 
 std::vector<std::size_t> TopologicalSorter::find_parents(const RowList& rows, const Key& key) {
