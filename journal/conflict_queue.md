@@ -25,7 +25,7 @@ These details matter:
 - A member's backoff does not grow with its age, because the others wait for it.
 - A member may wait for a stalled partition or a lease that its successors do not need. So it delays them for at most 250 ms.
 - The commit of a transaction with leases passes the queue, because its members may be waiting for those leases.
-- The queue refuses waiters only while their number grows. At first a growing delay sufficed, which also refused a burst or a closed loop of over 2 s.
+- A waiter is refused only at half of its timeout, or when the queue is full. Two rules that detected an overload earlier also refused finite loads ([CHK82](bugs/CHK82.md)).
 
 ## Measurements
 
@@ -39,7 +39,7 @@ Four nodes on four shared cores, one run each, without a profile. Upserts of K o
 | 100 of 1,000; 5,000 | 1 to 322 | 78 to 874 | 31,351; 7,326 | 428; 46 ms |
 | 2 of 10; 60,000 (never queued) | 14,075 to 18,595 | 18,805 to 24,143 | 123,488; 172,467 | 3; 1 ms |
 
-Before, the backlog lasted at least 4 s beyond the first four overloads. Now it ends within 1 s.
+Before, the backlog lasted at least 4 s beyond the first four overloads. With the early refusals that were later removed, it ended within 1 s.
 
 Each worker runs one contender, so the gain shrinks with their number. Twelve nodes on those cores committed 124 to 289 of 3,000 writes a second of 30 of 300 rows, against 4 to 16 before.
 In the simulator, five hops for each write allow 200 a second with 1 ms for a hop, and 40 with 5 ms. Four nodes committed about 195 and 43, and 24 nodes 143 and 27.

@@ -11,8 +11,8 @@ constexpr int kMaxRunTimeFactor = 25;
 
 }  // namespace
 
-ConflictQueue::Ticket::Ticket(ConflictQueue& queue, Request request, TimePoint now)
-    : queue_(queue), request_(std::move(request)), start_time_(now) {
+ConflictQueue::Ticket::Ticket(ConflictQueue& queue, Request request)
+    : queue_(queue), request_(std::move(request)) {
   for (const Lock lock : request_.locks) {
     queue_.tickets_.emplace(std::pair(lock, request_.age), this);
   }
@@ -45,18 +45,13 @@ void ConflictQueue::Ticket::leave_queue(State state) {
 
 std::unique_ptr<ConflictQueue::Ticket> ConflictQueue::add_request(Request request, TimePoint now) {
   Ticket* predecessor = find_predecessor(request.locks, request.age);
-  if (waiter_count_ == 0 || waiter_count_ >= peak_waiter_count_) {
-    peak_waiter_count_ = waiter_count_ + 1;
-    growth_time_ = now;
-  }
   // The waiters count as running transactions, and must leave capacity for the others.
   if (predecessor != nullptr && predecessor->state_ == State::kWaiting &&
       (waiter_count_ >= settings_.max_running_transactions / 4 ||
        waiter_bytes_ >= settings_.running_transaction_bytes / 4)) {
-    growth_time_ = now;
     return nullptr;
   }
-  auto ticket = std::make_unique<Ticket>(*this, std::move(request), now);
+  auto ticket = std::make_unique<Ticket>(*this, std::move(request));
   predecessor != nullptr ? predecessor->successors_.push_back(*ticket) : start_run(*ticket, now);
   return ticket;
 }
@@ -80,19 +75,6 @@ ConflictQueue::Ticket* ConflictQueue::find_predecessor(const LockList& locks,
   return predecessor;
 }
 
-// The delay also grows during a burst, and during the first round of a fixed number of clients.
-bool ConflictQueue::should_refuse(const Ticket& ticket, TimePoint now) {
-  constexpr Duration kMaxGrowthGap = 1s;
-  if (now - growth_time_ > kMaxGrowthGap) {
-    history_.growing_period_count = 0;
-  }
-  const bool is_refused = overload_.should_refuse(history_, now - ticket.start_time_, now);
-  if (is_refused) {
-    peak_waiter_count_ = 0;
-  }
-  return is_refused;
-}
-
 void ConflictQueue::start_run(Ticket& ticket, TimePoint now) {
   ticket.set_state(State::kRunning);
   ticket.start_time_ = now;
@@ -114,9 +96,8 @@ TimePoint ConflictQueue::poll(TimePoint now, Resume resume) {
     if (Ticket* predecessor = find_predecessor(ticket.request_.locks, ticket.request_.age)) {
       predecessor->successors_.push_back(ticket);
     } else {
-      const bool is_admitted = !should_refuse(ticket, now);
       start_run(ticket, now);
-      resume(ticket.request_.home, ticket.request_.transaction_number, is_admitted);
+      resume(ticket.request_.home, ticket.request_.transaction_number);
     }
   }
   return running_.empty() ? kNever : running_.front().start_time_ + max_run_time;
@@ -141,7 +122,7 @@ void ConflictQueue::evict_waiters(const std::vector<PartitionId>& stalled_partit
   while (!evicted.empty()) {
     Ticket& ticket = evicted.front();
     ticket.leave_queue(State::kEvicted);
-    resume(ticket.request_.home, ticket.request_.transaction_number, true);
+    resume(ticket.request_.home, ticket.request_.transaction_number);
   }
 }
 

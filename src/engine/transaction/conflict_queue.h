@@ -8,7 +8,6 @@
 #include <memory>
 #include <vector>
 
-#include "common/overload_detector.h"
 #include "common/settings/transaction.h"
 #include "common/topology.h"
 #include "engine/records/state_records.h"
@@ -49,7 +48,7 @@ class ConflictQueue {
   // A position in the queue. Its destruction lets the writes behind it proceed.
   class Ticket : public ListHook {
    public:
-    Ticket(ConflictQueue& queue, Request request, TimePoint now);
+    Ticket(ConflictQueue& queue, Request request);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket() { leave_queue(State::kExpired); }
@@ -71,14 +70,13 @@ class ConflictQueue {
     ConflictQueue& queue_;
     Request request_;
     State state_ = State::kWaiting;
-    TimePoint start_time_;  // Of the wait, and later of the run.
+    TimePoint start_time_;  // Of the run.
     PartitionId stalled_partition_;
     TicketList successors_;  // They wait for this ticket.
   };
 
-  // Receives the home and the number of a transaction that has stopped waiting, and false if it
-  // must be refused as overloaded.
-  using Resume = absl::FunctionRef<void(PartitionId, std::uint64_t, bool)>;
+  // Receives the home and the number of a transaction that has stopped waiting.
+  using Resume = absl::FunctionRef<void(PartitionId, std::uint64_t)>;
 
   // The arguments must outlive this object, and this object its tickets.
   ConflictQueue(const TransactionSettings& settings, const Topology& topology)
@@ -98,8 +96,6 @@ class ConflictQueue {
  private:
   // Returns the youngest ticket that is older than `age` and conflicts with one of `locks`.
   [[nodiscard]] Ticket* find_predecessor(const LockList& locks, const TransactionAge& age) const;
-  // Returns true if the waiter of `ticket`, whose turn has come, must be refused instead.
-  bool should_refuse(const Ticket& ticket, TimePoint now);
   void start_run(Ticket& ticket, TimePoint now);
   void evict_waiters(const std::vector<PartitionId>& stalled_partitions, Resume resume);
 
@@ -111,12 +107,6 @@ class ConflictQueue {
   TicketList running_;  // In the order of their start.
   std::size_t waiter_count_ = 0;
   std::size_t waiter_bytes_ = 0;
-  // The highest `waiter_count_` since the queue had no waiter or refused one, and when an arrival
-  // last exceeded it.
-  std::size_t peak_waiter_count_ = 0;
-  TimePoint growth_time_;
-  OverloadDetector overload_;
-  OverloadDetector::QueueHistory history_;
 };
 
 }  // namespace tessdb

@@ -1,5 +1,3 @@
-#include "engine/transaction/conflict_queue.h"
-
 #include <gmock/gmock.h>
 
 #include "engine/transaction/test_client.h"
@@ -118,35 +116,29 @@ TEST_F(ConflictQueueTest, OwnerOfLeasesDoesNotWait) {
   EXPECT_EQ(find_code(send_request(commit)), ErrorCode::kOk);
 }
 
-// Writes of the same keys, of which one ends every 20 ms. `get_arrival_count` receives the number
-// of that step. Returns the number of refusals in 5 s.
-int count_refusals(const std::function<int(int)>& get_arrival_count) {
-  const TransactionSettings settings;
-  const Topology topology = Topology::make_uniform({.group_count = 1});
-  ConflictQueue queue(settings, topology);
-  std::map<std::uint64_t, std::unique_ptr<ConflictQueue::Ticket>> tickets;
-  std::uint64_t number = 0;
-  int refusal_count = 0;
-  for (int step = 0; step < 250; ++step) {
-    const TimePoint now(step * 20ms);
-    for (int count = get_arrival_count(step); count > 0; --count, ++number) {
-      tickets[number] =
-          queue.add_request({{0}, number, {0, number}, 0, {{1, true}, {2, true}}}, now);
+// One write finishes every 20 ms, and three arrive, as when many sessions start over 4 s.
+TEST_F(ConflictQueueTest, GrowingBacklogWaitsWhileItsTimeoutAllows) {
+  std::vector<RequestId> requests = send_contended_writes(2);
+  const auto send_write = [&] {
+    TestRequest request = build_request(make_increments({ids[0], ids[1], ids[2]}));
+    request.fields.header.timeout_milliseconds = 60'000;
+    requests.push_back(send_request(request));
+  };
+  should_hold = [](const SentFrame& frame) { return frame.type == Vote::kType; };
+  for (int step = 0; step < 200; ++step) {
+    for (int count = 0; count < 3; ++count) {
+      send_write();
     }
-    if (!tickets.empty()) {
-      tickets.erase(tickets.begin());
-    }
-    queue.poll(now, [&](PartitionId /*home*/, std::uint64_t resumed, bool is_admitted) {
-      refusal_count += is_admitted ? 0 : static_cast<int>(tickets.erase(resumed));
-    });
+    deliver_held_frames();
+    run_for(20ms);
   }
-  return refusal_count;
-}
-
-TEST(ConflictQueueOverloadTest, RefusesAGrowingBacklogButNoBurstAndNoClosedLoop) {
-  EXPECT_GT(count_refusals([](int /*step*/) { return 3; }), 400);
-  EXPECT_EQ(count_refusals([](int step) { return step == 0 ? 240 : 0; }), 0);
-  EXPECT_EQ(count_refusals([](int step) { return step == 0 ? 200 : 1; }), 0);
+  EXPECT_GT(sum_counter("conflict_waits_total"), 500);
+  release_held_frames();
+  run_for(100ms);
+  EXPECT_EQ(std::ranges::count_if(
+                requests, [&](RequestId request) { return find_code(request) != ErrorCode::kOk; }),
+            0);
+  EXPECT_THAT(read_balances(), ElementsAre(702, 702, 702, 100));
 }
 
 struct FullConflictQueueTest : ConflictQueueTest {

@@ -239,6 +239,9 @@ class TestCluster {
   // Stops holding frames and delivers those that were held.
   void release_held_frames() {
     should_hold = nullptr;
+    deliver_held_frames();
+  }
+  void deliver_held_frames() {
     for (SentFrame& frame : std::exchange(held_frames, {})) {
       deliver_frame(std::move(frame));
     }

@@ -146,9 +146,9 @@ TimePoint TransactionService::poll(TimePoint now) {
 TimePoint TransactionService::resume_contended_writes() {
   WorkerEnvironment& environment = components_->environment;
   bool has_resumed = false;
-  const TimePoint wake_time = environment.conflicts.poll(
-      environment.now, [&](PartitionId home, std::uint64_t number, bool is_admitted) {
-        components_->registry.get_server(home).handle_admission(number, is_admitted);
+  const TimePoint wake_time =
+      environment.conflicts.poll(environment.now, [&](PartitionId home, std::uint64_t number) {
+        components_->registry.get_server(home).handle_admission(number, true);
         has_resumed = true;
       });
   return has_resumed ? environment.now : wake_time;  // An attempt may have set a timer.
