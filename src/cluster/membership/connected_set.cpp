@@ -101,8 +101,10 @@ class ConnectedSetSelector {
   }
 
   [[nodiscard]] bool is_doubtful(const NodeReport& report, Suspicion suspicion) const {
+    const PeerState& suspect = peer_reports_.get_node(suspicion.suspect.node);
     return report.has_congested_link && suspicion.fault != Fault::kStopped &&
-           !peer_reports_.get_node(suspicion.suspect.node).had_congested_link &&
+           !suspect.had_congested_link &&
+           (suspect.report == nullptr || !suspect.report->has_stalled_worker) &&
            std::ranges::count(report.confirmed_suspects, suspicion.suspect.node) == 0;
   }
 

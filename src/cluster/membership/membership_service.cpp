@@ -435,6 +435,7 @@ TimePoint MembershipService::update_report(TimePoint now) {
   report.has_slow_link = heartbeats_.has_slow_link();
   report.has_cpu_shortage = admin_requests_.has_cpu_shortage;
   report.has_congested_link = heartbeats_.get_congestion().is_often_congested();
+  report.has_stalled_worker = stall_detector_.detect_stall(now);
   report.has_stopped_voter = acceptor_.has_stopped_voter();
   report.has_replaced_disk = acceptor_.has_replaced_disk();
   report.cannot_sync_votes = acceptor_.is_save_overdue(now);

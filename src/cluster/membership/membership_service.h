@@ -3,6 +3,7 @@
 #include "cluster/membership/ack_set_contact.h"
 #include "cluster/membership/local_replica.h"
 #include "cluster/membership/view_changer.h"
+#include "cluster/membership/worker_stall_detector.h"
 
 namespace tessdb {
 
@@ -37,6 +38,7 @@ class MembershipService final : public Actor {
 
   // Changes take effect in the next poll.
   PendingAdminRequests& get_admin_requests() { return admin_requests_; }
+  WorkerStallDetector& get_stall_detector() { return stall_detector_; }
   // Precondition of both: is_ready().
   void probe_all(TimePoint now) { heartbeats_.probe_all(now); }
   // Installs a chosen view, or the first view of a cluster, and sends it to every process.
@@ -101,6 +103,7 @@ class MembershipService final : public Actor {
   PeerTable peers_;
   HeartbeatExchange heartbeats_;
   ViewChanger view_changer_;
+  WorkerStallDetector stall_detector_{context_};
   std::optional<LocalReplica> replica_;           // Absent on the arbitrator.
   std::optional<WorkerChannel> witness_workers_;  // Present only on the arbitrator.
   std::optional<View> provisional_view_;

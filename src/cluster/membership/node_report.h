@@ -103,6 +103,7 @@ struct NodeReport {
   // The suspects that have been unreachable for longer than a congested link explains.
   std::vector<NodeId> confirmed_suspects;
   std::vector<GroupId> lagging_groups;  // Only at the leader. See EpochLeader::list_lagging_groups.
+  bool has_stalled_worker = false;      // By its own WorkerStallDetector.
 
   friend bool operator==(const NodeReport&, const NodeReport&) = default;
 };

@@ -149,6 +149,7 @@ bool PeerReportSet::may_only_be_congested(Member member) const {
   };
   const PeerState& node = get_node(member.node);
   return node.had_congested_link && !node.is_refusing && !has_lost_memory(member) &&
+         (node.report == nullptr || !node.report->has_stalled_worker) &&
          find_log_state(member) < LogState::kBlocked &&
          std::ranges::none_of(view_.get_group(member.node).witnesses, confirms_loss);
 }

@@ -200,6 +200,13 @@ TEST_F(CongestedLastReplicaTest, CongestedPeerReplacesItAfterALastingSilence) {
   EXPECT_EQ(peer_reports_.change_view(), "1 2 | 4 s3 w5 w6 | 5 6");
 }
 
+TEST_F(CongestedLastReplicaTest, CongestedPeerReplacesItWhenItsWorkerStalls) {
+  add_congested_candidate();
+  peer_reports_.get_report(3).has_stalled_worker = true;
+  peer_reports_.report_suspicion(5, 3, Fault::kUnreachable);
+  EXPECT_EQ(peer_reports_.change_view(), "1 2 | 4 s3 w5 w6 | 5 6");
+}
+
 TEST_F(CongestedLastReplicaTest, CongestedPeerReplacesItWhenItEnds) {
   add_congested_candidate();
   peer_reports_.set_refusing(3);

@@ -10,12 +10,6 @@ namespace {
 
 constexpr std::size_t kMaxRunningCommandCount = 64;
 
-void answer_progress_query(const ActorContext& context, Endpoint worker, ActorIndex actor_index) {
-  if (const auto progress = context.process.get_thread_progress(actor_index)) {
-    context.transport.send(worker, WorkerProgressReply{actor_index, *progress});
-  }
-}
-
 }  // namespace
 
 Controller::Controller(const ActorContext& context, std::optional<std::uint64_t> process_start_time,
@@ -75,7 +69,11 @@ void Controller::handle_message(const Message& message, TimePoint now) {
     });
   } else if (message.type == WorkerProgressQuery::kType) {
     dispatch_message<WorkerProgressQuery>(message, [&](const WorkerProgressQuery& query) {
-      answer_progress_query(context_, message.sender, query.actor_index);
+      const auto progress = context_.process.get_thread_progress(query.actor_index);
+      membership_.get_stall_detector().record_progress(query.actor_index, progress, now);
+      if (progress) {
+        context_.transport.send(message.sender, WorkerProgressReply{query.actor_index, *progress});
+      }
     });
   } else if (!dispatch_message<ClusterStopped>(message, [&](const ClusterStopped& stopped) {
                handle_cluster_stopped({message.sender.node, message.incarnation}, stopped, now);

@@ -92,6 +92,18 @@ class SlowMachineScenarioTest : public ScenarioTest {
         "the readmission", [&] { return is_live(node); }, 6s);
   }
 
+  void expect_suspension_of_stalled_worker(PauseKind kind, Duration timeout) {
+    start_cluster();
+    run_for(2s);
+    set_link_delay(kA, {15ms, 16ms});
+    run_for(500ms);
+    ASSERT_TRUE(is_live(kA) && is_live(kB));
+    get_simulation().pause_thread(get_worker_endpoint(kB, 0), 2s, kind);
+    wait_until(
+        "a suspension", [&] { return !is_live(kA) || !is_live(kB); }, timeout);
+    EXPECT_TRUE(is_live(kA));
+  }
+
   Duration max_durable_lag_{};
 };
 INSTANTIATE_TEST_SUITE_P(Replicas, SlowMachineScenarioTest, testing::Values(2),
@@ -371,6 +383,14 @@ TEST_P(SlowMachineScenarioTest, BrokenLinkOfACongestedLastReplicaIsRepaired) {
   get_network().block_direction(get_view().groups[0].witnesses.front().node, kA);
   run_for(4s);
   commit_write();
+}
+
+TEST_P(SlowMachineScenarioTest, StoppedWorkerIsSuspendedInsteadOfItsCongestedPeer) {
+  expect_suspension_of_stalled_worker(PauseKind::kStopped, 250ms);
+}
+
+TEST_P(SlowMachineScenarioTest, DescheduledWorkerIsSuspendedInsteadOfItsCongestedPeer) {
+  expect_suspension_of_stalled_worker(PauseKind::kDescheduled, 500ms);
 }
 
 TEST_P(SlowMachineScenarioTest, CongestedReplicasAreNotPromotedInTurn) {
