@@ -152,3 +152,18 @@ def test_commands_keep_the_rows_of_a_referenced_table(connect, shared_cluster):
         result = shared_cluster.run_command("table", command, "plan", check=False)
         assert "foreign key 'known'" in result.stderr
     connection.execute("TRUNCATE plan CASCADE")
+
+
+@pytest.mark.xfail(strict=True, reason="CHK62: the scan exceeds the limit of examined rows")
+def test_parent_of_a_large_unindexed_table_expires(connect):
+    connection = connect()
+    connection.execute("CREATE TABLE plan (id int PRIMARY KEY, expiry timestamptz) "
+                       "WITH (expiry_column = 'expiry')")
+    connection.execute("CREATE TABLE line (id int PRIMARY KEY, plan_id int REFERENCES plan)")
+    connection.execute("INSERT INTO line (id) SELECT generate_series(1, 140000)")
+    connection.execute("INSERT INTO plan VALUES (1, now())")
+    try:
+        wait_until(lambda: not connection.execute("SELECT * FROM plan").fetchall(),
+                   timeout_seconds=3)
+    finally:
+        connection.execute("DROP TABLE line, plan")
