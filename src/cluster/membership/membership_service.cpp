@@ -63,6 +63,19 @@ void MembershipService::handle_message(const Message& message, TimePoint now) {
   });
   if (is_ready_ && is_peer(message.sender)) {
     dispatch_message<Heartbeat>(message, [&](Heartbeat& heartbeat) {
+      // The sender's progress query may still be waiting for a connection. The reply to this
+      // heartbeat must already report a stall.
+      if (heartbeat.report.has_congested_link &&
+          has_suspicion(heartbeat.report, context_.self.node, Fault::kSilent)) {
+        for (std::uint32_t index = 0; index < context_.get_worker_count(); ++index) {
+          const ActorIndex worker = get_worker_endpoint(context_.self.node, index).actor_index;
+          stall_detector_.record_progress(worker, context_.process.get_thread_progress(worker),
+                                          now);
+        }
+        if (stall_detector_.detect_stall(now)) {
+          update_report(now);
+        }
+      }
       handle_heartbeat({message.sender.node, message.incarnation}, heartbeat, now);
     });
   } else if (!acceptor_.is_ready() && acceptor_.is_save_overdue(now) && is_peer(message.sender)) {
