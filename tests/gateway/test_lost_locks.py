@@ -192,10 +192,14 @@ def test_lock_timeout_ends_the_wait_for_a_large_statement(connection, other, con
 
 def test_idle_block_ends_at_its_timeout(connection, connect):
     idle = connect(options="-c idle_in_transaction_session_timeout=1")
+    # libpq reports the error as a notice if it reads it together with the preceding result.
+    messages = []
+    idle.add_notice_handler(lambda notice: messages.append(notice.message_primary))
     idle.execute("BEGIN; DELETE FROM account WHERE id = 1")
     select.select([idle], [], [], 60)
-    with pytest.raises(psycopg.Error, match="idle-in-transaction"):
+    with pytest.raises(psycopg.Error) as error:
         idle.execute("COMMIT")
+    assert any("idle-in-transaction" in message for message in [*messages, str(error.value)])
     assert connection.execute("SELECT count(*) FROM account").fetchone() == (2,)
 
 
