@@ -99,5 +99,77 @@ under `charging` by about 0.2 s of log.
 
 ## At full size
 
-The questions: what do the changes gain against 0.5.0 on the same machines with 40 million subscribers, and how many requests fail through a pause, a kill and a rack's loss while three hosts have half of their CPU time?
-A first run has small data, to find faults cheaply.
+The questions: what do the changes gain against 0.5.0 on the same machines with 40 million subscribers? How many requests fail through a pause, a kill and a rack's loss while three hosts
+have half of their CPU time? And do 48 machines keep the throughput that the pacing had gained?
+
+Both builds had `-O2` and no profile, and alternated on one data set that 0.5.0 had loaded. So the cluster was **not finalized**, and the rules for slow hosts that need version 6 were off.
+Each run measured 12 s after a restart and 6 to 8 s of warm-up, or 6 s at the high rates. The new builds were dde96217 for `telco` and 302c4907 for `charging`, with all other fixes of that day.
+In every run, the worst host lost half of its CPU time or more. No request failed at 250,000 tx/s, and no answer was wrong.
+
+| 250,000 tx/s; ms | 68478ebf | New | Target |
+|---|---|---|---|
+| `telco`: bare round trip, p50 | 2.3, 2.2, 2.0 | 3.7, 3.1, 3.7 | |
+| ... its p99 | 22, 30, 24 | 23, 35, 36 | |
+| Read by primary key | 13.3, 12.1, 10.2 | 9.0, 7.5, 8.3 | |
+| ... in bare round trips, beyond the batch interval | 5.4, 5.1, 4.5 | 2.2, 2.1, 2.0 | 2 |
+| Read by unique key, mostly two requests | 20.2, 18.5, 15.6 | 14.8, 12.4, 13.3 | |
+| Write | 17.7, 16.0, 17.9 | **18.9**, 13.7, 12.2 | |
+| ... in bare round trips | 7.4, 6.8, 8.3 | 4.9, 4.1, 3.0 | 4 |
+| p99 of all types | 66, 93, 54 | 63, 89, **104** | 3 times the bare p99 |
+| `charging`: bare round trip, p50 | 2.2, 2.1, 2.1 | 3.3, 2.4, 2.8 | |
+| ... its p99 | 37, 47, 36 | 28, 47, 48 | |
+| Median | 40.8, 41.1, 37.4 | 25.5, 28.1, 34.4 | |
+| ... in bare round trips | 18, 19, 17 | 7.4, 11.5, 12.0 | 8 |
+| p99 | 273, 265, 264 | 121, 254, 218 | 3 times the bare p99 |
+
+**The counts of round trips flatter the new build,** because its packets lengthen the bare round trip itself. In units of 2.2 ms, a read takes 3.0 to 3.6, a write 5.1 to 8.1, and a `charging` transaction 11 to 15.
+In the slowest run of `telco`, the host that made the most writes besides the collector, probably the leader, lost a quarter of its CPU time.
+
+| Thousands completed each second | 68478ebf | New |
+|---|---|---|
+| `telco`, 2,000 offered | 1,914, 1,954, 1,954 | 1,972, 1,982, 1,971 |
+| ... requests that failed | 2,756, 0, 0 | 0, 0, **57,777** |
+| `charging`, 1,000 offered | 712, 658, 593 | 726, **547**, 591 |
+| `charging` on 48 machines of 4 cores, 1,200 offered | 925, 765, 892 | 960, 912, 1,062 |
+| ... the median at 250 offered, in ms | 65, 81, 62 | 59, 43, 41 |
+
+The 48 machines had 2.4 million devices, 16 generators with batches of 2 ms, and the build 6b1f76b2.
+
+### Where the time goes
+
+The first run of 0.5.0, and the second of the new build.
+
+| | `telco`, 0.5.0 | `telco`, new | `charging`, 0.5.0 | `charging`, new |
+|---|---|---|---|---|
+| **Took** | Read 13.3 ms, write 17.7 | 7.5, 13.7 | 40.8 | 28.1 |
+| **Limit:** 1 and 2 round trips of 1.7 ms; 3.3 for `charging` | 1.7, 3.4 | The same | 5.6 | The same |
+| Typical request; slowest 1% | 18; 66 | 13; 89 | 41; 273 | 28; 254 |
+| Mean time in the server: half of the hosts; 90%; the last | 5.3; 12; 14 | 5.0; 14; 24 | 32; 55; 108 | 23; 35; 72 |
+| Workers of the median host: busy; waiting for a CPU | 22; 7% | 26; 12% | 41; 10% | 44; 12% |
+| The median host: user; kernel and tunnel; idle | 11; 26; 55% | 12; 31; 45% | 16; 31; 44% | 17; 32; 39% |
+| Disk busy | 6% | 9% | 4% | 8% |
+| T; socket writes/s of a node | 6.7; 10,400 | 3.6; 12,800 | 5.2; 11,500 | 5.8; 12,700 |
+| **Why the last were last:** CPU time that their host lost | 49% | 51% | 37% | 41% |
+
+The workers wait for messages during the rest of their time.
+
+### Faults
+
+One run of each, finalized, at 250,000 tx/s. A real-time thread took half of each core of three hosts in bursts of 1 to 8 ms, in addition to the hosts' own losses. The builds were 51934476 for `telco`, and 7b107564 with the fix of CHK90 for `charging`.
+
+| Failed requests; the target is 1 in 10,000 | `telco` | `charging` |
+|---|---|---|
+| A pause of 300 ms, and a kill with an erased disk | 0 in 91 s | **28 in 10,000** in 111 s, none within 35 s of either fault ([SPD3](bugs/SPD3.md)) |
+| That node is ready again | Not within 180 s ([CHK80](bugs/CHK80.md), fixed since) | After 52 s |
+| A rack is cut off for 70 s, or 30 s under `charging` | **17%** | **75%** ([SPD2](bugs/SPD2.md)) |
+| The last error after the heal | 8 s | 7 s |
+
+Under `telco`, the killed node had not returned, so its group had no node on the serving side. That alone explains about half. A `bench verify` after the `charging` run had not finished after 100 s, when the machines were returned.
+
+## What stands in the way
+
+- **Packets.** Each generator machine has 48 links, and its bare round trip rises from 2.4 to 3.9 ms when T falls from 4 to 2 ms. So a request waits about 2 ms for its packet, or as long in the host's queue.
+- **The leader's receipts.** A commit waits 5 to 8 ms for one, against 3 for the backup, because that host makes twice as many writes as the others. No design without a clock was found that avoids it.
+- **Two paced hops** in each `charging` transaction, of T/2 each, because a node has 22 links to other groups.
+- **Bytes,** for the rate of `charging`: the best runs move 105 MB/s through each tunnel. With half of the bytes, the slowest hosts' workers were the limit.
+- **Slow hosts** set the p99. One host in ten loses a third to half of its CPU time, and a transaction needs four to six hosts.
